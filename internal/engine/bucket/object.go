@@ -164,7 +164,7 @@ func (t *Table) receive(morsel int64, piece []byte, keep bool, in *room) error {
 		return err
 	}
 	f.done.Received, f.done.Footprint = f.done.Received+int64(t.batch.Rows()), f.done.Footprint+float64(t.footprint-before)
-	f.done.KeyBalance -= t.lastKeys().Sum()
+	f.done.KeyBalance -= t.lastKeys().Sum() + t.bareKeys.Sum()
 	if f.pieces = append(f.pieces, arrival{origin{f.pass, morsel}, piece}); t.overflowed() || !keep {
 		f.pieces = nil
 	}

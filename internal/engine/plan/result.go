@@ -56,8 +56,8 @@ type Count struct {
 	Read int64 `json:",omitempty"`
 	// Sent and Received count a fill's rows, with their copies.
 	Sent, Received int64 `json:",omitempty"`
-	// Makers add to these balances and buckets subtract, modulo 2^64, so a pass leaves both at zero. KeyBalance is of the hashes of those rows'
-	// keys. PieceBalance is of the hashes of a partition's pieces, once for each of its buckets. It is not kept through the store.
+	// Makers add to these balances and buckets subtract, modulo 2^64, so a pass leaves both at zero. KeyBalance is of the hashes of those rows' keys, and of
+	// bare keys. PieceBalance is of the hashes of a partition's pieces, once for each of its buckets. It is not kept through the store.
 	KeyBalance, PieceBalance uint64 `json:",omitempty"`
 	// Outcomes are of the rows that were decided here, whoever read them.
 	Outcomes Outcomes `json:",omitzero"`

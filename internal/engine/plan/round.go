@@ -124,8 +124,13 @@ type Morsel struct {
 	Asked uint64 `json:",omitempty"`
 }
 
-// Tag returns a hash of a morsel's first place.
-func Tag(first int64) uint64 { return xxh3.HashSeed(nil, uint64(first)) }
+// Tag returns a hash of the fact that some places are the nth morsel of a rank's share.
+func Tag(rank, n int, morsel split.PlaceSpan) (tag uint64) {
+	for _, number := range [...]int64{int64(rank), int64(n), morsel.From, morsel.To} {
+		tag = xxh3.HashSeed(nil, tag+uint64(number))
+	}
+	return tag
+}
 
 // Position returns where the rows that a Scanning makes of it belong: where they are in the table, whatever their places.
 func (m *Morsel) Position() split.PositionSpan {

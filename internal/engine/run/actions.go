@@ -61,7 +61,7 @@ func (s *shift) receive(ctx context.Context, at int, each func(table int, frame 
 		return count, err
 	}
 	tables := s.buckets.Own(ranges)
-	keys, numbers := make([]key.Keys, len(ranges)), make([][]int32, len(ranges))
+	keys, numbers, heard := make([]key.Keys, len(ranges)), make([][]int32, len(ranges)), make([]uint64, len(ranges))
 	counts, err := f.fetch(ctx, ranges, func(i int, _ int64, piece []byte) error {
 		frame, err := f.from.Set.Split(piece, &keys[i])
 		if err != nil {
@@ -70,9 +70,11 @@ func (s *shift) receive(ctx context.Context, at int, each func(table int, frame 
 		t := tables[i]
 		numbers[i] = t.Keys.Find(numbers[i][:0], &keys[i])
 		t.Matched.Set(numbers[i]...)
+		heard[i] += keys[i].Sum()
 		return each(i, frame)
 	})
-	for _, c := range counts {
+	for i, c := range counts {
+		c.KeyBalance -= heard[i]
 		count.Add(c)
 	}
 	return count, err
@@ -84,7 +86,10 @@ func (s *shift) tell(ctx context.Context) error {
 	if at < 0 {
 		return nil
 	}
-	_, err := s.receive(ctx, at, func(int, []byte) error { return nil })
+	count, err := s.receive(ctx, at, func(int, []byte) error { return nil })
+	if err == nil && count.KeyBalance != 0 { // This worker's flags may be wrong now, and are lost with it.
+		err = errors.New("the keys that were heard are not those that were told")
+	}
 	s.result.Done[at].OK = err == nil
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,8 @@ type sabotage struct {
 	noticedAs   string
 }
 
+var ofRankOne = regexp.MustCompile(`^part-(at\d+-)?00001-`)
+
 // firstKey is so large that no other bytes of a reply look like a key.
 const firstKey = 0x1234_5678_0000
 
@@ -41,7 +44,7 @@ type garbling struct {
 func (r garbling) Call(ctx context.Context, to lockstep.Rank, request []byte) ([]byte, error) {
 	word := func(n uint64) []byte { return binary.LittleEndian.AppendUint64(nil, n) }
 	reply, err := r.Round.Call(ctx, to, request)
-	for key := uint64(firstKey); key < firstKey+100 && bytes.HasPrefix(request, append([]byte{ask.Fill}, word(r.fill)...)); key += 2 {
+	for key := uint64(firstKey); key < firstKey+400 && bytes.HasPrefix(request, append([]byte{ask.Fill}, word(r.fill)...)); key += 2 {
 		reply = bytes.ReplaceAll(reply, word(key), word(key+1))
 	}
 	return reply, err
@@ -52,7 +55,7 @@ func (b sabotage) program(epochs int) lockstep.Program {
 	next := func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		var lost []string
 		if b.losesReport && len(s.Files) > 0 {
-			lost = slices.DeleteFunc(slices.Clone(s.Files), func(name string) bool { return !strings.HasPrefix(name, "part-00001-") })
+			lost = slices.DeleteFunc(slices.Clone(s.Files), func(name string) bool { return !ofRankOne.MatchString(name) })
 			b.losesReport, s.Reports[1] = false, nil
 		}
 		p, err := planner.Plan(ctx, s)
@@ -76,7 +79,10 @@ func (b sabotage) program(epochs int) lockstep.Program {
 		must(0, exactjson.Unmarshal(r.Common(), &task))
 		network := garbling{Round: r}
 		if at := slices.IndexFunc(task.Work, func(w plan.Work) bool { return w.Action == b.garbled }); at >= 0 && task.Epoch < epochs {
-			network.fill = task.Work[(&step{Task: task}).filling(task.Work[at].Set)].ID
+			if b.garbled != plan.Telling {
+				at = (&step{Task: task}).filling(task.Work[at].Set)
+			}
+			network.fill = task.Work[at].ID
 		}
 		lockstep.Cached[worker](r).lastServers = nil // Flags must come from the store.
 		return stepWith(ctx, r, ask.New(network))
@@ -124,6 +130,14 @@ func TestAJobFailsIfTheContentsOfAStepDoNotAddUpTwice(t *testing.T) {
 	t.Parallel()
 	_, _, err := newWorld(t, lockstep.ExchangeDirect).rightJoin(sabotage{by: planner.PlanLookup, alter: loseFlags}, 2)
 	if !strings.Contains(fmt.Sprint(err), "match flags") {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestATellingFailsIfItsKeysAreNotHeardAsTheyWereTold(t *testing.T) {
+	t.Parallel()
+	_, _, err := newWorld(t, lockstep.ExchangeDirect).rightJoin(sabotage{by: planner.PlanLookup, losesReport: true, garbled: plan.Telling}, 1)
+	if !strings.Contains(fmt.Sprint(err), "not those that were told") {
 		t.Errorf("it ended with %v", err)
 	}
 }

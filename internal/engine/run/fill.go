@@ -235,7 +235,9 @@ func (f *feed) exchange(ctx context.Context, ranges []split.BucketSpan, each fun
 	})
 	counts := make([]plan.Count, len(ranges))
 	for i, buckets := range ranges {
-		counts[i] = made(byBucket[int(buckets.From)])
+		for bucket := buckets.From; bucket < buckets.To; bucket++ {
+			counts[i].Add(made(byBucket[int(bucket)]))
+		}
 	}
 	return counts, err
 }

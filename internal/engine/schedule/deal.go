@@ -230,7 +230,7 @@ func (d *dealer) add(work plan.Work, morsels []Morsel) {
 	for _, m := range morsels {
 		own := &d.shares[m.Maker%d.Ranks].Morsels[at]
 		*own = append(*own, plan.Morsel{PlaceSpan: m.PlaceSpan, Stay: m.Stay, Asked: m.Asked})
-		work.Tags += plan.Tag(m.From)
+		work.Tags += plan.Tag(m.Maker%d.Ranks, len(*own)-1, m.PlaceSpan)
 	}
 	for rank, share := range d.shares {
 		for n := range share.Morsels[at] {

@@ -70,8 +70,9 @@ type morselName struct {
 type made struct {
 	pieces   [][]*piece // by partition, in order: all that were ever made
 	complete bool
-	count    Count  // if it is complete
-	changed  signal // when it has more pieces, or its reader has ended
+	count    Count    // if it is complete
+	bareSums bareSums // likewise
+	changed  signal   // when it has more pieces, or its reader has ended
 }
 
 // A mask has a bit for each bucket of a partition.

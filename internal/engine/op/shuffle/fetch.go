@@ -228,12 +228,13 @@ func (g *fetch) give(p page, asked *ask.Request, tiers []tier) error {
 	g.giving <- struct{}{}
 	defer func() { <-g.giving }()
 	if g.count.Add(p.count); p.State != more {
-		g.tags += plan.Tag(p.Morsel)
+		g.tags += plan.Tag(int(p.Next.Maker), int(p.Next.N), p.Morsel)
+		g.count.KeyBalance += p.BareSum
 		g.count.PieceBalance -= uint64(g.Buckets.count()) * p.Next.Sum
 	}
 	for _, piece := range p.pieces {
 		if g.failed == nil {
-			g.failed = g.each(p.Morsel, piece)
+			g.failed = g.each(p.Morsel.From, piece)
 		}
 	}
 	for _, t := range tiers {

@@ -194,7 +194,7 @@ func (r *reader) unload(ctx context.Context, l load) error {
 		for partition, n := range t.next {
 			l.count.PieceBalance += place.Cut * t.sumBefore(partition, n)
 		}
-		t.complete, t.count, r.turns = true, l.count, r.turns[1:]
+		t.complete, t.count, t.bareSums, r.turns = true, l.count, l.bareSums, r.turns[1:]
 	}
 	c.makeRoom(0)
 	t.changed.fire()

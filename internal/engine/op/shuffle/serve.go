@@ -11,6 +11,7 @@ import (
 
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/split"
 )
 
 // A request asks for a page: a morsel's pieces for some buckets of a partition, from one piece on.
@@ -35,7 +36,9 @@ type head struct {
 	// Next asks for the page after it. Its Limit is the size of the next piece, or zero if that is not yet known.
 	Next   request
 	State  state
-	Morsel int64 // its first row
+	Morsel split.PlaceSpan
+	// BareSum, in the last page, is of the bare keys that all pages have had.
+	BareSum uint64
 }
 
 type state uint8
@@ -123,10 +126,10 @@ func (f *Filling) page(ctx context.Context, q request, forSelf bool) (page, erro
 	f.Start()
 	s, err := f.source(int(q.Maker), int(q.N))
 	for err == nil {
-		p.Morsel = s.From
+		p.Morsel = s.PlaceSpan
 		var next found
 		if next, err = f.find(ctx, s, p.Next, p.Next.Piece == q.Piece); next.end {
-			p.State = last
+			p.State, p.BareSum = last, next.bareSum
 			if int(q.Partition) == s.Stay && q.Buckets&1 != 0 {
 				p.State, p.count = counted, next.count
 			}
@@ -171,10 +174,11 @@ func (c *Cache) served(p *piece, buckets mask, drop bool) {
 
 // found is a piece with its data, or the end of the morsel with its count, or neither.
 type found struct {
-	piece *piece
-	data  []byte
-	end   bool
-	count Count
+	piece   *piece
+	data    []byte
+	end     bool
+	count   Count
+	bareSum uint64
 }
 
 // find returns the piece that a request names. If that is not there and it may wait, it has it made.
@@ -190,7 +194,7 @@ func (f *Filling) find(ctx context.Context, s *source, q request, waits bool) (f
 			return found{}, errDiverged
 		case n == len(pieces) && s.complete:
 			f.expect(s, q, false)
-			return found{end: true, count: s.count}, nil
+			return found{end: true, count: s.count, bareSum: s.bareSums.of(partition, q.Buckets)}, nil
 		case n < len(pieces) && pieces[n].data != nil:
 			f.expect(s, q, false)
 			return found{piece: pieces[n], data: pieces[n].data}, nil

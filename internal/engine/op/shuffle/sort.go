@@ -9,20 +9,38 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
+	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
 )
 
 // A load is an outbox that is full, or has the last of a morsel's rows.
 type load struct {
 	*outbox
-	morsel int64 // its first row
-	stay   int   // the morsel's
+	morsel split.PlaceSpan
+	stay   int // the morsel's
 	last   bool
-	count  Count // of the whole morsel, if it is the last
+	// These are of the whole morsel, if it is the last.
+	count    Count
+	bareSums bareSums
+}
+
+// bareSums has, by bucket, the sum of the hashes of a morsel's bare keys. It is nil if there are none. A Telling is
+// for only some buckets, so each is given its own part of the KeyBalance.
+type bareSums []uint64
+
+func (b bareSums) of(partition int, buckets mask) (sum uint64) {
+	for i := 0; b != nil && i < place.Cut; i++ {
+		if buckets>>i&1 != 0 {
+			sum += b[partition*place.Cut+i]
+		}
+	}
+	return sum
 }
 
 // A sorter routes each row of a morsel to the partitions that need it. One goroutine does
@@ -59,7 +77,7 @@ func (f *Fill) sortMorsels(ctx context.Context, morsels []Morsel, unasked bool, 
 	stages.Go(func() error {
 		defer close(full)
 		for _, m := range morsels {
-			s.load, s.told, s.toldSum = load{outbox: s.outbox, morsel: m.From, stay: m.Stay}, nil, 0
+			s.load, s.told, s.toldSum = load{outbox: s.outbox, morsel: m.PlaceSpan, stay: m.Stay}, nil, 0
 			if err := s.read(ctx, m, unasked); err != nil {
 				return err
 			}
@@ -141,6 +159,7 @@ func (s *sorter) finish(ctx context.Context, m Morsel) error {
 // sort routes a batch whose first row has some number. The numbers only spread rows that may go to several partitions.
 func (s *sorter) sort(ctx context.Context, b op.Batch, first int64) error {
 	b.Keys(s.Format, &s.keys)
+	s.countDue()
 	n := len(s.keys.Hashes)
 	s.owners, s.doubtful = slices.Grow(s.owners[:0], n)[:n], slices.Grow(s.doubtful[:0], n)[:n]
 	for _, row := range s.Routes.Owners(s.keys.Hashes, s.owners, s.doubtful) {
@@ -178,6 +197,19 @@ func (s *sorter) sort(ctx context.Context, b op.Batch, first int64) error {
 	return s.flush(ctx, b.Batch)
 }
 
+// countDue counts the rows of a batch that must arrive. It goes by what has come, and not by what is routed, since
+// behind a filter no other count would miss a row.
+func (s *sorter) countDue() {
+	due := len(s.keys.Hashes) - len(s.keys.Rejected)
+	if !s.KeepsNull {
+		due = 0
+		for _, null := range s.keys.Null {
+			due += mem.Bit(!null)
+		}
+	}
+	s.count.Sent, s.count.KeyBalance = s.count.Sent+int64(due), s.count.KeyBalance+s.keys.Sum()
+}
+
 // routeKeyless drops a row that can match nothing, unless the set has such rows.
 // A probe row then stays where it is. A build row has to be held, so those are spread.
 func (s *sorter) routeKeyless(row int32, number int64) {
@@ -206,9 +238,14 @@ func (s *sorter) remember(row int32) bool {
 // tell gives some partitions a row's bare key.
 func (s *sorter) tell(ctx context.Context, keys *key.Keys, row int32, partitions ...skew.Targets) error {
 	s.bare, _ = keys.Marshal(s.bare[:0], []int32{row}, math.MaxInt)
+	if s.bareSums == nil {
+		s.bareSums = make(bareSums, s.Partitions*place.Cut)
+	}
 	for _, targets := range partitions {
 		for i := range targets.Count {
-			s.outbox.addKey(s.Routes.Nth(targets, i), s.bare)
+			to, hash := s.Routes.Nth(targets, i), keys.Hashes[row]
+			s.bareSums[to*place.Cut+s.BucketOf(hash)] += hash
+			s.outbox.addKey(to, s.bare)
 			if err := s.handOverIfFull(ctx); err != nil {
 				return err
 			}
@@ -243,13 +280,15 @@ func (s *sorter) tellKept(ctx context.Context, m Morsel) error {
 func (s *sorter) tellAsAsked(ctx context.Context, keys *key.Keys, row int) error {
 	hash := keys.Hashes[row]
 	s.toldSum += hash
-	return s.tell(ctx, keys, int32(row), s.Routes.Of(s.Side, hash, int64(s.stay), s.stay), s.Routes.Deciders(s.Side, hash))
+	answering, deciding := s.Routes.Hearers(hash, s.stay)
+	return s.tell(ctx, keys, int32(row), answering, deciding)
 }
 
 // copyOut routes a row to all targets but the first. A row of megabytes may go
 // to a thousand partitions, so copies are let out as they add up.
 func (s *sorter) copyOut(ctx context.Context, b *columnar.Batch, row int32, targets skew.Targets) error {
-	size := b.RowSize(int(row))
+	size, copies := b.RowSize(int(row)), targets.Count-1
+	s.count.Sent, s.count.KeyBalance = s.count.Sent+int64(copies), s.count.KeyBalance+uint64(copies)*s.keys.Hashes[row]
 	for i := 1; i < targets.Count; i++ {
 		s.rows, s.to = append(s.rows, row), append(s.to, int32(s.Routes.Nth(targets, i)))
 		s.copied += size
@@ -264,10 +303,6 @@ func (s *sorter) copyOut(ctx context.Context, b *columnar.Batch, row int32, targ
 
 func (s *sorter) flush(ctx context.Context, b *columnar.Batch) error {
 	s.outbox.rows.Add(b, s.rows, s.to)
-	s.count.Sent += int64(len(s.rows))
-	for _, row := range s.rows {
-		s.count.KeyBalance += s.keys.Addend(int(row))
-	}
 	s.rows, s.to, s.copied = s.rows[:0], s.to[:0], 0
 	return s.handOverIfFull(ctx)
 }

@@ -7,6 +7,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
 
@@ -14,8 +15,10 @@ import (
 type label struct {
 	Morsel int64  // its first row
 	Bucket uint32 // the first that the piece is for
-	// Counted says that it follows the morsel's Count instead, which goes to the first bucket of its own partition.
+	// Counted says that it follows a Count instead. That of the morsel's rows goes to the first bucket of its own partition.
 	Counted bool
+	// Tagged says that it follows the sum of the tags of all the sender's morsels.
+	Tagged bool
 }
 
 // AllToAll takes the place of Start and Fetch if the exchange is through the store, where a request would cost two objects.
@@ -25,7 +28,7 @@ type label struct {
 // The counts are by bucket, as Fetch would give them. If any rank has refused before, all get ErrRefused.
 func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place.Servers, each func(bucket int, morsel int64, piece []byte) error) (map[int]Count, error) {
 	s := &pusher{Filling: f, servers: servers}
-	givenUp, counts := f.refused.Load(), map[int]Count{}
+	givenUp, counts, tags := f.refused.Load(), map[int]Count{}, uint64(0)
 	receive := lockstep.EachBatch(func(_ lockstep.Rank, data []byte) error {
 		if givenUp = givenUp || len(data) == 0; givenUp {
 			return nil
@@ -34,6 +37,10 @@ func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place
 		end := max(len(data)-binary.Size(l), 0)
 		if _, err := binary.Decode(data[end:], binary.LittleEndian, &l); err != nil {
 			return errMalformed
+		}
+		if l.Tagged {
+			tags += binary.LittleEndian.Uint64(data)
+			return nil
 		}
 		if !l.Counted {
 			return each(int(l.Bucket), l.Morsel, slices.Clone(data[:end]))
@@ -47,6 +54,8 @@ func (f *Filling) AllToAll(ctx context.Context, r *lockstep.Round, servers place
 	err := r.AllToAll(ctx, s.send, receive)
 	if err == nil && givenUp {
 		err = ErrRefused
+	} else if err == nil && tags != f.Tags && !r.Replaying() {
+		err = errOtherMorsels
 	}
 	return counts, err
 }
@@ -56,6 +65,9 @@ type pusher struct {
 	*Filling
 	servers place.Servers
 	out     *lockstep.Sender
+	// ended counts the morsels that it has sent, and tags adds up theirs.
+	ended int
+	tags  uint64
 }
 
 func (s *pusher) send(ctx context.Context, out *lockstep.Sender) error {
@@ -69,7 +81,12 @@ func (s *pusher) send(ctx context.Context, out *lockstep.Sender) error {
 			return err
 		}
 	}
-	return s.sortMorsels(ctx, morsels, true, s.unload)
+	err := s.sortMorsels(ctx, morsels, true, s.unload)
+	data, _ := binary.Append(binary.LittleEndian.AppendUint64(nil, s.tags), binary.LittleEndian, label{Tagged: true}) // It has a fixed size.
+	for to := 0; to < s.asker.Ranks() && len(morsels) > 0 && err == nil; to++ {
+		err = out.Send(ctx, lockstep.Rank(to), data)
+	}
+	return err
 }
 
 // refuse sends every rank an empty batch, which no rank sends otherwise.
@@ -82,11 +99,29 @@ func (s *pusher) refuse(ctx context.Context) error {
 	return nil
 }
 
+// sendCounts ends a morsel.
+func (s *pusher) sendCounts(ctx context.Context, l load) error {
+	s.ended, s.tags = s.ended+1, s.tags+plan.Tag(s.asker.Rank(), s.ended, l.morsel)
+	for bucket := range s.Set.Partitions * place.Cut {
+		var count Count
+		if bucket == l.stay*place.Cut {
+			count = l.count
+		}
+		if count.KeyBalance += l.bareSums.of(bucket/place.Cut, 1<<(bucket%place.Cut)); count == (Count{}) {
+			continue
+		}
+		data, _ := binary.Append(nil, binary.LittleEndian, count) // Both have a fixed size.
+		data, _ = binary.Append(data, binary.LittleEndian, label{Bucket: uint32(bucket), Counted: true})
+		if err := s.out.Send(ctx, lockstep.Rank(s.servers.Owner(bucket)), data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *pusher) unload(ctx context.Context, l load) error {
 	if l.last {
-		data, _ := binary.Append(nil, binary.LittleEndian, l.count) // Both have a fixed size.
-		data, _ = binary.Append(data, binary.LittleEndian, label{l.morsel, uint32(l.stay * place.Cut), true})
-		if err := s.out.Send(ctx, lockstep.Rank(s.servers.Owner(l.stay*place.Cut)), data); err != nil {
+		if err := s.sendCounts(ctx, l); err != nil {
 			return err
 		}
 	}
@@ -127,8 +162,8 @@ func (s *pusher) sendPieces(ctx context.Context, to int, l load, buckets split.B
 		if err := CheckSize(piece); err != nil {
 			return err
 		}
-		end, _ := binary.Append(nil, binary.LittleEndian, label{l.morsel, uint32(buckets.From), false}) // It has a fixed size.
-		if cap(piece)-len(piece) < len(end) {                                                           // append would add a quarter, which is held until the round ends.
+		end, _ := binary.Append(nil, binary.LittleEndian, label{Morsel: l.morsel.From, Bucket: uint32(buckets.From)}) // It has a fixed size.
+		if cap(piece)-len(piece) < len(end) {                                                                         // append would add a quarter, which is held until the round ends.
 			piece = append(make([]byte, 0, len(piece)+len(end)), piece...)
 		}
 		if err := s.out.Send(ctx, lockstep.Rank(to), append(piece, end...)); err != nil {

@@ -13,6 +13,8 @@ import (
 	"lockstep"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
 	"lockstep/locksteptest"
 )
 
@@ -22,6 +24,9 @@ func (w *world) viaStore(step func(context.Context, *lockstep.Round, *Filling, p
 		fill := w.Fill
 		fill.Morsels = slices.Repeat([]int{len(w.ranks) / ranks}, ranks)
 		fill.Morsel = func(ctx context.Context, maker, n int) (Morsel, error) { return w.Morsel(ctx, n*ranks+maker, 0) }
+		for i := range w.ranks {
+			fill.Tags += plan.Tag(i%ranks, i/ranks, split.PlaceSpan{From: int64(i * w.morselRows), To: int64((i + 1) * w.morselRows)})
+		}
 		return step(ctx, r, New(ctx, ask.New(r), NewCache(r.Memory())).Add(fill), place.Servers{Buckets: w.Set.Partitions * place.Cut, Ranks: ranks})
 	}}
 	options := locksteptest.Options{Ranks: ranks, Exchange: lockstep.ExchangeStore, Kills: []locksteptest.Kill{{Rank: 1, Round: 1}}}
@@ -46,8 +51,10 @@ func TestAnAllToAllBringsTheSameRowsAlsoToFewerRanksThanPartitions(t *testing.T)
 				own[int(buckets.From)] = &harvest{rank: w.ranks[0], buckets: buckets}
 			}
 			counts, err := f.AllToAll(ctx, r, servers, func(bucket int, morsel int64, piece []byte) error { return own[bucket].add(morsel, piece) })
-			for bucket, count := range counts {
-				own[bucket].count = count
+			for _, h := range own {
+				for bucket := h.buckets.From; bucket < h.buckets.To; bucket++ {
+					h.count.Add(counts[int(bucket)])
+				}
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -65,6 +72,18 @@ func TestARefusalEndsAnAllToAllForEveryRank(t *testing.T) {
 		}
 		if _, err := f.AllToAll(ctx, r, servers, func(int, int64, []byte) error { return nil }); !errors.Is(err, ErrRefused) {
 			return fmt.Errorf("rank %d was not refused: %w", r.Rank(), err)
+		}
+		return nil
+	}, 3)
+}
+
+func TestAnAllToAllOfOtherMorselsThanThePlanHasIsNoticed(t *testing.T) {
+	w := newWorld(t, 3, 1, 100, 1)
+	planned := w.Morsel
+	w.Morsel = func(ctx context.Context, maker, n int) (Morsel, error) { return planned(ctx, maker%2, n) }
+	w.viaStore(func(ctx context.Context, r *lockstep.Round, f *Filling, servers place.Servers) error {
+		if _, err := f.AllToAll(ctx, r, servers, func(int, int64, []byte) error { return nil }); !errors.Is(err, errOtherMorsels) && !r.Replaying() {
+			return fmt.Errorf("rank %d took them: %w", r.Rank(), err)
 		}
 		return nil
 	}, 3)

@@ -190,7 +190,8 @@ func (w *world) begin() {
 	w.Tags = 0
 	for maker, morsels := range w.Morsels {
 		for n := range morsels {
-			w.Tags += plan.Tag(int64((maker*slices.Max(w.Morsels) + n) * w.morselRows))
+			from := int64((maker*slices.Max(w.Morsels) + n) * w.morselRows)
+			w.Tags += plan.Tag(maker, n, split.PlaceSpan{From: from, To: from + int64(w.morselRows)})
 		}
 	}
 	for _, r := range w.ranks {
