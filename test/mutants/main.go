@@ -6,6 +6,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -38,6 +39,12 @@ const (
 	leftover = "./join -run TestOthersFinish|TestMatchFlags"
 	api      = "-C test ./api"
 	admit    = "internal/exchange/machine.go"
+	flags    = "internal/engine/bucket/flags.go"
+	sorter   = "internal/engine/op/shuffle/sort.go"
+	answered = "internal/engine/op/pair/answered.go"
+	// These jobs are aimed at no bug. Some must fail or recover, and none may commit wrong rows.
+	drawn     = "-C test ./pairs -parallel=16"
+	manyDrawn = drawn + " -seeds=2000 -failfast -timeout=1h"
 )
 
 var mutants = []mutant{
@@ -51,13 +58,27 @@ var mutants = []mutant{
 	{1, "take keys that were not heard for heard", "internal/engine/op/lookup/serve.go", "if l.hearing.lacking[asker] > 0 {", "if false {", leftover},
 	{1, "lose the match flags of a dead server", take, "set.lack(lost, t.scanned)", "", schedule},
 	{1, "lose the match flags that a second server set", take, "if t.anyScanned(f.Unheard) {", "if false {", schedule},
-	{1, "lose the saved match flags", "internal/engine/bucket/flags.go", "t.Matched.Set(numbers...)", "", leftover},
-	{1, "set match flags that were not saved", "internal/engine/bucket/flags.go", "flags[bucket][bit/8]>>(bit%8)&1 != 0", "flags[bucket][bit/8] != 0", leftover},
+	{1, "lose the saved match flags", flags, "t.Matched.Set(numbers...)", "", leftover},
+	{1, "set match flags that were not saved", flags, "flags[bucket][bit/8]>>(bit%8)&1 != 0", "flags[bucket][bit/8] != 0", leftover},
 	{1, "tell the keys of another morsel", fill, "Keys: asked[m.PlaceSpan]", "Keys: asked[split.PlaceSpan(m.Position())]", running},
 	{1, "end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", running},
-	{1, "send one row twice and another not at all", "internal/engine/op/shuffle/sort.go", "s.outbox.rows.Add(b, s.rows, s.to)",
+	{1, "send one row twice and another not at all", sorter, "s.outbox.rows.Add(b, s.rows, s.to)",
 		"wrong := slices.Clone(s.rows)\nif len(wrong) > 1 { wrong[0] = wrong[1] }\ns.outbox.rows.Add(b, wrong, s.to)", running},
-	{1, "decide before the last probe rows", deal, "len(set.Undecided) > 0 && d.allDealt(skew.Probe)", "len(set.Undecided) > 0", leftover},
+	{1, "drawn: tell the keys of another morsel", fill, "Keys: asked[m.PlaceSpan]", "Keys: asked[split.PlaceSpan(m.Position())]", manyDrawn},
+	{1, "drawn: end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", manyDrawn},
+	{1, "drawn: lose one saved flag", flags, "t.Matched.Set(numbers...)", "t.Matched.Set(numbers[min(len(numbers), 1):]...)", drawn},
+	{1, "drawn: set one flag that was not saved", flags, "flags[bucket][bit/8]>>(bit%8)&1 != 0", "(bit+bucket == 0 || flags[bucket][bit/8]>>(bit%8)&1 != 0)", drawn},
+	{1, "drawn: lose one key that is told", sorter, "s.outbox.addKey(to, s.bare)", "if row != 9 { s.outbox.addKey(to, s.bare) }", drawn},
+	{1, "drawn: hear one key for another", "internal/engine/op/lookup/serve.go", "a.numbers = t.Keys.Find(",
+		"if l.flags && q.Offset == 0 && q.End > 0 && from == 1 { a.keys.Hashes[0]++ }\na.numbers = t.Keys.Find(", drawn},
+	{1, "drawn: route a row nowhere behind a filter", sorter, "s.count.Keyed++\n", "s.count.Keyed++\nif row == 0 { continue }\n", drawn},
+	{1, "drawn: route a row twice behind a filter", sorter, "\trejected := s.keys.Rejected\n",
+		"rejected := s.keys.Rejected\nif !s.keys.Null[0] { s.rows, s.to = append(s.rows, 0), append(s.to, s.owners[0]) }\n", drawn},
+	{1, "drawn: lose a row when a filter is read again", "internal/engine/op/stream/stream.go", "\tif len(o.rows) == b.Rows() {",
+		"o.rows = o.rows[:max(len(o.rows)-1, 0)]\nif len(o.rows) == b.Rows() {", drawn},
+	{1, "drawn: join a row twice behind a filter", answered, "return j.match(ctx, b, a.partners, a.keyOf[b.Offset:][:b.Rows()])",
+		"_ = j.match(ctx, b, a.partners, a.keyOf[b.Offset:][:min(b.Rows(), 1)])\nreturn j.match(ctx, b, a.partners, a.keyOf[b.Offset:][:b.Rows()])", drawn},
+	{1, "decide before the last probe rows", deal, "d.tell() && d.allDealt(skew.Probe)", "d.tell()", leftover},
 	{1, "decide while rows are left", deal, "len(t.Left) == 0 && slices.Equal", "slices.Equal", schedule},
 	{1, "give left rows out to nobody", "internal/engine/schedule/table.go", "t.Splits[ranks[i*len(ranks)/len(parts)]] = part", "_, _ = i, part", leftover},
 	{1, "publish files without reading the claim", "internal/location/inventory.go", "checking.Go(func() error { return o.Check(ctx) })", "", location},
@@ -99,6 +120,9 @@ var mutants = []mutant{
 }
 
 var failure = regexp.MustCompile(`(?m)^--- FAIL: (\w+)|^(panic): `)
+
+// wrongAnswer is how test/pairs says that no check has stopped a job.
+var wrongAnswer = regexp.MustCompile(`a wrong answer was committed.*`)
 
 func main() {
 	missed, chosen := 0, regexp.MustCompile(strings.Join(os.Args[1:], "|"))
@@ -142,11 +166,14 @@ func (m mutant) run() ([]string, error) {
 		}
 	}
 
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Hour)
 	defer cancel()
 	test := exec.CommandContext(ctx, "go", slices.Concat([]string{"test"}, strings.Fields(m.packages), []string{"-vet=off", "-overlay", overlay})...)
 	test.Dir = ".."
 	output, _ := test.CombinedOutput() // It is meant to fail.
+	if wrong := wrongAnswer.Find(output); wrong != nil {
+		return nil, errors.New(string(wrong))
+	}
 	var caught []string
 	for _, match := range failure.FindAllStringSubmatch(string(output), -1) {
 		caught = append(caught, match[1]+match[2])

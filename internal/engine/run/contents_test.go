@@ -44,8 +44,14 @@ type garbling struct {
 func (r garbling) Call(ctx context.Context, to lockstep.Rank, request []byte) ([]byte, error) {
 	word := func(n uint64) []byte { return binary.LittleEndian.AppendUint64(nil, n) }
 	reply, err := r.Round.Call(ctx, to, request)
-	for key := uint64(firstKey); key < firstKey+400 && bytes.HasPrefix(request, append([]byte{ask.Fill}, word(r.fill)...)); key += 2 {
+	if !bytes.HasPrefix(request, append([]byte{ask.Fill}, word(r.fill)...)) {
+		return reply, err
+	}
+	for key := uint64(firstKey); key < firstKey+100; key += 2 {
 		reply = bytes.ReplaceAll(reply, word(key), word(key+1))
+	}
+	if bytes.HasSuffix(reply, []byte{0, 0, 1}) { // Bare keys end with 4 bytes of their length, and a 1.
+		reply[len(reply)-6]++
 	}
 	return reply, err
 }
