@@ -95,6 +95,13 @@ def rows(files):
     return sorted((row for file in files for row in file.read().to_pylist()), key=lambda row: row["k"])
 
 
+@pytest.mark.parametrize("beside", ["0", "uuid()"], ids=["streamed", "written by DuckDB"])
+def test_duckdb_s_bignums_and_bits_are_text(keys, beside):
+    t = duckdb.sql(f"SELECT 1 AS k, 10::BIGNUM AS n, '101'::BIT AS b, [{{'BIT': -n}}] AS l, {beside}")
+    got = lockstep.join(t, keys, on="k", out="out", **SMALL).dataset().to_table(columns=["n", "b", "l"])
+    assert got.to_pylist() == [{"n": "10", "b": "101", "l": [{"BIT": "-10"}]}]
+
+
 def test_what_a_file_would_change_is_refused(keys):
     wide = pl.DataFrame(K | {"x": pl.Series([2**100, None], dtype=pl.Int128)})
     lapse = "SELECT 1 AS k, [INTERVAL 100 MICROSECOND] AS x"
@@ -145,9 +152,28 @@ def test_polars_reads_its_categories_after_they_came_through_pyarrow(keys):
 
 def test_only_the_named_levels_of_an_index_are_columns(keys):
     frame = pd.DataFrame(K, index=pd.MultiIndex.from_arrays([[7, 9], ["a", "b"]], names=[None, "lane"]))
-    ranged = pa.table(pd.DataFrame(K, index=pd.RangeIndex(4, 6, name="lane")))
+    ranged = pd.DataFrame(K, index=pd.RangeIndex(4, 6, name="lane"))
     for out, table, lanes in [("frame", frame, ["a", "b"]), ("table", pa.table(frame), ["a", "b"]), ("range", ranged, [4, 5])]:
         assert lockstep.join(table, keys, on="k", out=out, **SMALL).dataset().to_table().to_pydict() == K | {"lane": lanes}
+
+
+def test_an_index_in_an_arrow_table_s_metadata_labels_no_rows(keys):
+    frame = pd.DataFrame(K, index=pd.RangeIndex(4, 6, name="lane"))
+    for table in pa.table(frame).take([1, 0]), pa.record_batch(frame).take([1, 0]):
+        with pytest.raises(lockstep.Refused, match="only in its metadata"):
+            lockstep.join(table, keys, on="k", out="out", **SMALL)
+    filtered, stored = pa.table(frame).take([1]), pa.table(frame.assign(lane=[4, 5])).take([1, 0])
+    for out, table in ("filtered", filtered), ("stored", stored):
+        got = lockstep.join(table, keys, on="k", out=out, **SMALL).dataset().to_table()
+        assert got.sort_by("k").to_pydict() == table.sort_by("k").to_pydict()
+
+
+def test_variants_of_several_shapes_make_pieces_of_one_schema():
+    t = duckdb.sql("""SELECT k, CASE WHEN k < 122880 THEN {'a': k}::VARIANT ELSE 'x'::VARIANT END AS "it's", k::VARIANT AS w
+        FROM range(122882) r(k)""")
+    query = "SELECT * FROM t WHERE k > 122877 ORDER BY k"
+    files = lockstep.sql(query, tables={"t": t}, out="out", **SMALL).files()
+    assert duckdb.read_parquet(files).fetchall() == duckdb.sql(query).fetchall()
 
 
 def test_duckdb_s_sums_stay_exact(keys):

@@ -1,12 +1,16 @@
 """Queries that are right by the stored values, and must stay so although their columns mean more."""
 
 import datetime
+from pathlib import Path
 
 import duckdb
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable
+from pyiceberg.catalog.sql import SqlCatalog
 from test_meaning import QUIET, answer, run, write_as_spark
 
 import lockstep
@@ -144,3 +148,66 @@ def test_a_partition_by_ordered_categories_has_the_order_in_which_pandas_reads_i
     levels = ["low", "mid", "high"]
     pd.DataFrame({"k": 1, "c": pd.Categorical(levels, levels, ordered=True)}).to_parquet("t.parquet", partition_cols=["c"])
     assert answer("SELECT c FROM t ORDER BY c") == list(pd.read_parquet("t.parquet").c.sort_values())
+
+
+def write_durations():
+    units = {"ms": pa.array([5000, 7000], pa.duration("ms")), "s": pa.array([5, 9], pa.duration("s"))}
+    pq.write_table(pa.table({"k": [1, 2], **units}), "t.parquet")
+
+
+def test_a_duration_that_may_have_been_converted_is_written_as_a_number():
+    write_durations()
+    query = "SELECT ms // 1000 AS a, s * 1000 AS b, s // 60 AS c, ms // 1000 * 1000 AS d, s * 2 AS e FROM t WHERE k = 1"
+    (row,) = pq.read_table(run(query)).to_pylist()
+    assert list(row.values()) == [5, 5000, 0, datetime.timedelta(seconds=5), datetime.timedelta(seconds=10)]
+
+
+def test_a_ratio_of_durations_is_converted_once():
+    write_durations()
+    as_in_duckdb("SELECT ms / s / 1000, 1000 * (s / ms), ms // s // 1000, ms / s * 0.001, 1000 / (ms / s), ms / ms / 1000 FROM t")
+    as_in_duckdb("SELECT sum(ms) / sum(s) / 1000 FROM t")
+    assert answer("SELECT ms / s * 100 FROM t WHERE k = 1") == [100]
+    for doubtful in "r / 1000 FROM (SELECT ms / s AS r FROM t)", "avg(ms / s) / 1000 FROM t", "ms / s / 2 / 1000 FROM t":
+        with pytest.raises(lockstep.Refused, match="convert before dividing"):
+            run(f"SELECT {doubtful}")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k FROM t WHERE ms > CASE WHEN k = 1 THEN 100 ELSE 20000 END",
+        "SELECT ms + CASE WHEN k = 1 THEN 1 ELSE 2 END * 1000 FROM t",
+        "SELECT 1 FROM t UNION ALL SELECT ms FROM t UNION ALL SELECT 0 FROM t",
+        f"SELECT sum(ms) FROM (SELECT ms FROM t UNION ALL SELECT {2**62} FROM t)",
+        "SELECT k FROM (SELECT k, ms, 6000 AS most FROM t) WHERE ms > most",
+        "SELECT k FROM t JOIN (SELECT 5000 AS n FROM t UNION ALL SELECT 1 FROM t) u ON ms = n",
+        "SELECT k FROM t WHERE ms IN (SELECT CASE WHEN k = 1 THEN 5000 END AS n FROM t GROUP BY n)",
+        "SELECT k FROM t WHERE (ms / 1000)::BIGINT = s AND ms::DOUBLE / 1000 = s",
+    ],
+)
+def test_constants_and_casts_count_the_units_of_a_duration_wherever_they_come_from(query):
+    write_durations()
+    as_in_duckdb(query)
+
+
+@pytest.mark.parametrize(
+    "condition", ["ms > CASE WHEN k = 1 THEN 100 ELSE k END", "ms > n + k", "ms > coalesce(n, k)", "n BETWEEN s AND ms"]
+)
+def test_numbers_of_no_clear_unit_are_refused_beside_a_duration(condition):
+    write_durations()
+    with pytest.raises(lockstep.Refused, match="duration"):
+        run(f"SELECT k FROM (SELECT *, 6000 AS n FROM t) WHERE {condition}")
+
+
+def test_a_string_of_a_table_with_a_schema_is_text_whatever_its_files_say():
+    levels = ["lo", "mid", "hi"]
+    pl.DataFrame({"c": pl.Series(levels, dtype=pl.Enum(levels))}).with_columns(s=pl.struct("c")).write_delta("delta")
+    catalog = SqlCatalog("c", uri="sqlite:///c.db", warehouse=Path("lake").absolute().as_uri())
+    catalog.create_namespace("n")
+    iceberg = catalog.create_table("n.t", pa.schema({"c": pa.string()}))
+    iceberg.append(pa.table(pd.DataFrame({"c": pd.Categorical(levels, levels, ordered=True)})))
+    for n, (t, c) in enumerate([(DeltaTable("delta"), "c"), (DeltaTable("delta"), "s.c"), (iceberg, "c")]):
+        result = lockstep.sql(f"SELECT c FROM t WHERE {c} >= 'lo' ORDER BY {c}", tables={"t": t}, out=f"out{n}", **QUIET)
+        assert result.dataset().to_table()["c"].to_pylist() == ["lo", "mid"]
+        lockstep.join(t, t, on="c", how="semi", out=f"join{n}", **QUIET)
+        lockstep.verify(t, t, on="c", how="semi", out=f"join{n}")

@@ -64,6 +64,16 @@ func (c *Column) readEnums(w *parsedFooter, t columnar.Type) {
 	}
 }
 
+// dropCategories makes plain text of the column's enums and ordered categoricals.
+func (c *Column) dropCategories() {
+	clear(c.ordered)
+	for path, hint := range c.arrow {
+		if enumValues(hint.Field) != "" {
+			c.arrow[path] = hint.loosened()
+		}
+	}
+}
+
 // Enum returns the values of an ENUM of DuckDB's in their order, and nil for any other column.
 func (c *Column) Enum() []string {
 	if p := c.ordered[""]; p != nil {

@@ -25,6 +25,10 @@ type Column struct {
 	padded   bool // it may have NULLs for which its dtype in a file did not allow
 	// scale is what a query has multiplied a duration by: 0 if by nothing, and NaN if by no one number.
 	scale float64
+	// converted is the factor by which a ratio of durations, from which the values come, was brought to one unit, or 0.
+	converted float64
+	// anyUnit says that the values count the units of whichever duration they meet.
+	anyUnit bool
 	// longest bounds a duration's integers: see Longest.
 	longest float64
 	// mixedTimes says that it is nested, and has timestamps that its calendar does not hold for.

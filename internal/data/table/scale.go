@@ -37,11 +37,44 @@ func commonScale(a, b *Column) float64 {
 // ScaledToOneUnit reports whether the factors of two durations make up for the difference of their units.
 // They may go beyond it: beside milliseconds, s * 2000 is twice s * 1000.
 func ScaledToOneUnit(a, b *Column) bool {
-	const rounding = 1e-12 // of factors such as 0.001
-	units := math.Log(float64(a.Unit()) / float64(b.Unit()))
-	left := units - math.Log(cmp.Or(a.scale, 1)/cmp.Or(b.scale, 1))
-	return math.Abs(left) < rounding || left*units < 0
+	return reaches(cmp.Or(a.scale, 1)/cmp.Or(b.scale, 1), float64(a.Unit())/float64(b.Unit()))
 }
+
+// reaches reports whether a factor is that of a conversion, or lies beyond it as seen from 1.
+func reaches(factor, conversion float64) bool {
+	const rounding = 1e-12 // of factors such as 0.001
+	left := math.Log(conversion) - math.Log(factor)
+	return math.Abs(left) < rounding || left*math.Log(conversion) < 0
+}
+
+// MayBeConverted reports whether a duration's factor is enough to give it another unit.
+func (c *Column) MayBeConverted() bool {
+	const toFiner, toCoarser = 1000, 1.0 / 12 // the smallest steps: seconds to milliseconds, and months to years
+	return c.IsScaled() && (reaches(c.scale, toFiner) || reaches(c.scale, toCoarser))
+}
+
+// Ratio returns the meaning of one duration divided by another, once they have the finer of their units.
+func Ratio(a, b *Column) *Column {
+	if a.Unit() == b.Unit() || a.IsScaled() || b.IsScaled() {
+		return Plain
+	}
+	return &Column{converted: float64(a.Unit()) / float64(b.Unit())}
+}
+
+// IsConvertedAgainBy reports whether a factor would repeat what was done to the units of a Ratio.
+func (c *Column) IsConvertedAgainBy(factor float64) bool {
+	return c.converted != 0 && reaches(math.Abs(factor), c.converted)
+}
+
+// InAnyUnit returns the meaning of plain numbers that count the units of whichever duration they meet, as a constant does.
+func (c *Column) InAnyUnit() *Column {
+	counts := *c
+	counts.anyUnit = true
+	return &counts
+}
+
+// IsInAnyUnit reports whether the meaning came from InAnyUnit.
+func (c *Column) IsInAnyUnit() bool { return c.anyUnit }
 
 // Longest returns how far from 0 a duration's integers can be, by the footers. It is NaN if that is not known.
 func (c *Column) Longest() float64 { return c.longest }

@@ -145,6 +145,7 @@ func encodeStored(text string, leaf *columnar.Leaf) (value []byte, ok bool) {
 // describeDeclared is describe for a declared table. A writer's metadata is about the column as that writer
 // knew it, so it is dropped if any file has the column in another type than the table, or if the files disagree.
 // What the declared type does not show is always kept: the calendar, and Spark's variants, intervals and collations.
+// Categories never are: the table's column is a string, to which any other writer may add any text.
 func (t *Table) describeDeclared(files []File, footers []*parquet.File) {
 	for _, field := range t.Schema.Fields {
 		t.Columns = append(t.Columns, newColumn(field.Name))
@@ -199,6 +200,7 @@ func (t *Table) describeDeclared(files []File, footers []*parquet.File) {
 			delete(c.calendar, int96Topic)
 			c.conflict = cmp.Or(c.conflict, c.calendar.add(datesTopic, stated))
 		}
+		c.dropCategories()
 		if withoutNulls[c] < withRows {
 			t.Columns[i] = c.Padded()
 		}

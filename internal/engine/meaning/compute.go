@@ -45,7 +45,10 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 			return nil, c.CheckEqualAsStored()
 		}
 	}
-	args = mapped(args, proleptic)
+	args, err := convertedOnce(op, mapped(args, proleptic))
+	if err != nil {
+		return nil, err
+	}
 	e, err := expr.Call(op, args...)
 	if err != nil {
 		return nil, err
@@ -88,6 +91,9 @@ func computed(e *expr.Expr, from ...*expr.Expr) *expr.Expr {
 			c = c.Proleptic()
 		}
 	}
+	if !slices.ContainsFunc(from, func(v *expr.Expr) bool { return !isSpan(v) && !isInAnyUnit(v) }) { // Only a cast brings a duration here.
+		c = c.InAnyUnit()
+	}
 	return with(e, c)
 }
 
@@ -99,18 +105,21 @@ func isSpan(e *expr.Expr) bool { return Of(e).IsSpan() }
 
 // ofSpans is Call for operands of which some are durations. A constant that is added to one counts its units.
 func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
-	first, last, isRatio := isSpan(args[0]), isSpan(args[len(args)-1]), false
+	var ratio *table.Column
+	first, last := isSpan(args[0]), isSpan(args[len(args)-1])
 	switch divides := op == expr.OpDivide || op == expr.OpQuotient; {
 	case op == expr.OpAdd, op == expr.OpSubtract, op == expr.OpRemainder, divides && first && last:
+		if divides {
+			ratio = table.Ratio(Of(args[0]), Of(args[1]))
+		}
 		if args, err = Aligned(args...); err != nil {
 			return nil, err
 		}
 		if !slices.ContainsFunc(args, isSpan) { // They were converted by hand.
 			return Call(op, args...)
 		}
-		isRatio = divides
 	case divides && last: // a rate for each of its units
-		isRatio = true
+		ratio = table.Plain
 	case divides, op == expr.OpMultiply && first != last, op == "abs", op == "round" && first:
 	default:
 		return nil, coded(Of(args[slices.IndexFunc(args, isSpan)]))
@@ -123,8 +132,8 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 	switch {
 	case e.Type.HasDates(): // It would be taken for days.
 		return nil, coded(Of(span))
-	case isRatio:
-		return with(e, table.Plain), nil
+	case ratio != nil:
+		return with(e, ratio), nil
 	}
 	c := Of(span)
 	for i, arg := range args {

@@ -9,6 +9,7 @@
 //	compare.go   equality and order
 //	stored.go    the comparisons that a filter can make on stored values
 //	compute.go   functions, casts and aggregates
+//	ratio.go     ratios of durations in different units
 //	output.go    the form in which a result is stored
 package meaning
 
@@ -44,7 +45,12 @@ func Of(e *expr.Expr) *table.Column {
 }
 
 // TypeOf returns the type of a column that has e's values.
-func TypeOf(e *expr.Expr) expr.Type { return e.Type.WithMeaning(Of(e)) }
+func TypeOf(e *expr.Expr) expr.Type {
+	if isInAnyUnit(e) {
+		return e.Type.WithMeaning(Of(e).InAnyUnit())
+	}
+	return e.Type.WithMeaning(Of(e))
+}
 
 func with(e *expr.Expr, c *table.Column) *expr.Expr {
 	meant := *e
@@ -59,6 +65,12 @@ func isConstant(e *expr.Expr) bool {
 
 // hasSay reports whether e has a meaning that other values must share to meet it. A NULL or a constant takes on theirs.
 func hasSay(e *expr.Expr) bool { return e.Type.Kind != expr.Null && !Of(e).IsNull() && !isConstant(e) }
+
+// isInAnyUnit reports whether e counts the units of a duration that it meets. It does if it is made of constants and of durations that were cast to numbers.
+func isInAnyUnit(e *expr.Expr) bool {
+	c, ok := e.Constant()
+	return ok && !c.Null || Of(e).IsInAnyUnit()
+}
 
 // Padded returns e as it is where it may also be NULL.
 func Padded(e *expr.Expr) *expr.Expr { return with(e, Of(e).Padded()) }

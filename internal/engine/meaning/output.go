@@ -21,6 +21,9 @@ func Describable(columns []*expr.Expr, fields []columnar.Field) {
 		if widths := Of(e).LostWidths(stored); slices.Max(widths) > 0 {
 			e = expr.Column(e.Index, withWidths(e.Type, &widths).WithMeaning(Of(e)))
 		}
+		if Of(e).MayBeConverted() { // A footer has no place for the factor, so its unit could be false.
+			e = with(e, table.Plain)
+		}
 		if isSpan(e) && e.Type.Kind == expr.HugeInt {
 			e = narrowed(e)
 		}

@@ -2,6 +2,7 @@ package meaning
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -18,6 +19,7 @@ func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
 	if values, err = inOneUnit(values); err != nil {
 		return nil, err
 	}
+	values = countingUnits(values)
 	var all *table.Column
 	for _, v := range values {
 		switch c := Of(v); {
@@ -87,7 +89,10 @@ func convertedByHand(values []*expr.Expr) ([]*expr.Expr, error) {
 		return values, nil
 	}
 	scaled, target := Of(values[i]), table.Plain
-	if !slices.ContainsFunc(values, func(v *expr.Expr) bool { return hasSay(v) && (!isSpan(v) || Of(v).Unit() != scaled.Unit()) }) {
+	differs := func(v *expr.Expr) bool {
+		return hasSay(v) && !isInAnyUnit(v) && (!isSpan(v) || Of(v).Unit() != scaled.Unit())
+	}
+	if !slices.ContainsFunc(values, differs) {
 		return values, nil
 	}
 	for _, v := range values {
@@ -122,7 +127,7 @@ func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
 			continue
 		}
 		if factor := int64(c.Unit() / finest.Unit()); factor > 1 {
-			if slices.ContainsFunc(values, func(v *expr.Expr) bool { c, ok := v.Constant(); return ok && !c.Null }) {
+			if slices.ContainsFunc(values, isInAnyUnit) {
 				return nil, fmt.Errorf("%v and %v, so it is not clear what a number beside both counts: use it with one at a time", c, finest)
 			}
 			n, _ := expr.Number(strconv.FormatInt(factor, 10))
@@ -134,6 +139,17 @@ func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
 		values[i] = with(v, finest.Loosened().WithLongest(c.Longest()*float64(c.Unit()/finest.Unit())))
 	}
 	return values, nil
+}
+
+// countingUnits makes durations of the numbers that count the units of those beside them.
+func countingUnits(values []*expr.Expr) []*expr.Expr {
+	i := slices.IndexFunc(values, isSpan)
+	return mapped(values, func(v *expr.Expr) *expr.Expr {
+		if i < 0 || !hasSay(v) || !isInAnyUnit(v) || v.Type.Kind == expr.Varchar {
+			return v
+		}
+		return with(v, Of(values[i]).Loosened().WithLongest(math.NaN()))
+	})
 }
 
 // United returns the meaning of a column of some type that has the values that Aligned returned.
@@ -164,7 +180,7 @@ func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
 		}
 	}
 	if all == nil {
-		if all = table.Plain; !slices.ContainsFunc(rest, func(v *expr.Expr) bool { return !Of(v).IsNull() }) {
+		if all = table.Plain.InAnyUnit(); !slices.ContainsFunc(rest, func(v *expr.Expr) bool { return !Of(v).IsNull() }) {
 			return table.Nulls, nil
 		}
 	}

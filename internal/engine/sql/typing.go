@@ -21,7 +21,7 @@ func (g *grouping) over(input Node) Node {
 
 // groupType returns the type of a value that stands for all that equal it.
 func groupType(value *expr.Expr) expr.Type {
-	return value.Type.WithMeaning(meaning.Of(value).Chosen())
+	return value.Type.WithMeaning(meaning.TypeOf(value).Meaning().Chosen())
 }
 
 // addGroup returns the group's column.

@@ -28,7 +28,8 @@ Piece: TypeAlias = Callable[[Path], None]
 
 # Its second group is a type within the spelling of another. The first passes over names and values in quotes.
 DUCKDB_TYPE = re.compile(r"""("[^"]*"|'[^']*')|\b(TIME WITH TIME ZONE|[A-Z]+)\b(?! )""")
-WIDE = {"HUGEINT", "UHUGEINT"}
+# DuckDB's file would round integers of 128 bits, such as sums. Its stream wraps the largest, and has inner bytes for the others.
+CASTS = {"HUGEINT": "DECIMAL(38, 0)", "UHUGEINT": "DECIMAL(38, 0)", "BIGNUM": "VARCHAR", "BIT": "VARCHAR"}
 # Only for these does DuckDB write the pieces, since it gives their pages no checksums.
 NOT_STREAMED = {"UUID", "JSON", "GEOMETRY", "TIME WITH TIME ZONE", "VARIANT"}
 DUCKDB_GROUP = 122_880  # rows, as in its own files. It makes one page of each column's.
@@ -40,7 +41,7 @@ def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     if _tables._is(table, "duckdb", "DuckDBPyRelation"):
         notes = _enum_notes(table)
         kinds = {found[2] for kind in table.types for found in DUCKDB_TYPE.finditer(str(kind))}
-        table = _with_decimals(table) if kinds & WIDE else table
+        table = _with_casts(table) if kinds & CASTS.keys() else table
         # pyarrow refuses an interval, of which DuckDB's file would drop the microseconds.
         if kinds & NOT_STREAMED and "INTERVAL" not in kinds:
             return _by_duckdb(table, size, scratch / "whole", notes)
@@ -49,8 +50,24 @@ def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     elif _tables._is(table, "pandas", "DataFrame"):  # As in to_parquet, which may keep an index in the metadata alone.
         table = pa.Table.from_pandas(table, preserve_index=any(name is not None for name in table.index.names))
     elif isinstance(table, pa.Table | pa.RecordBatch):
-        table = _frames.as_table(table)
+        table = _without_ranges(pa.table(table))
     return (partial(_write_arrow, rows, notes) for rows in _slices(table, size))
+
+
+def _without_ranges(table: pa.Table) -> pa.Table:
+    """Drops an index that pandas left in the metadata alone. pyarrow keeps that as it moves rows, so it cannot label them."""
+    if not (described := table.schema.pandas_metadata):
+        return table
+    for level in described["index_columns"]:
+        is_lost = isinstance(level, dict) and level["name"] is not None and str(level["name"]) not in table.column_names
+        if is_lost and len(range(level["start"], level["stop"], level["step"])) == len(table):  # or pandas drops it too
+            raise Refused(
+                f"the pandas index {level['name']!r} of the table is only in its metadata, which does not follow the rows: give "
+                "the frame itself, or make the table with preserve_index=True or from a file written with index=True, "
+                "or drop the index with replace_schema_metadata()"
+            )
+    described["index_columns"] = _frames.index_of(table.schema)
+    return table.replace_schema_metadata(table.schema.metadata | {b"pandas": json.dumps(described)})
 
 
 def _of_polars(frame: polars.DataFrame) -> pa.Table:
@@ -63,14 +80,13 @@ def _of_polars(frame: polars.DataFrame) -> pa.Table:
     return frame.rechunk().to_arrow(compat_level=polars.CompatLevel.oldest())
 
 
-def _with_decimals(relation: duckdb.DuckDBPyRelation) -> duckdb.DuckDBPyRelation:
-    """Casts integers of 128 bits, such as sums. DuckDB's file would round them, and its stream wraps the largest."""
+def _with_casts(relation: duckdb.DuckDBPyRelation) -> duckdb.DuckDBPyRelation:
     import duckdb
 
     relation = relation.select("*")  # In a join, a position would also count the keys that USING hides.
     columns = []
     for number, (name, kind) in enumerate(zip(relation.columns, relation.types, strict=True), 1):
-        exact = DUCKDB_TYPE.sub(lambda found: "DECIMAL(38, 0)" if found[2] in WIDE else found[0], str(kind))
+        exact = DUCKDB_TYPE.sub(lambda found: CASTS.get(found[2], found[0]), str(kind))
         columns.append(duckdb.SQLExpression(f"#{number}" if exact == str(kind) else f"#{number}::{exact}").alias(name))
     return relation.select(*columns)
 
@@ -94,6 +110,12 @@ def _quoted(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
 
 
+def _option(name: str, entries: dict[str, str]) -> str:
+    """Spells one for DuckDB's COPY, unless it is empty."""
+    spelled = ", ".join(f"{_quoted(key)}: {_quoted(text)}" for key, text in entries.items())
+    return f", {name} {{{spelled}}}" if entries else ""
+
+
 def _by_duckdb(relation: duckdb.DuckDBPyRelation, size: int, whole: Path, notes: dict[str, str]) -> Iterator[Piece]:
     """Runs the relation once. Its threads decide where that file's row groups end, so the pieces are copied from it."""
     import duckdb
@@ -101,9 +123,11 @@ def _by_duckdb(relation: duckdb.DuckDBPyRelation, size: int, whole: Path, notes:
     def write(first: int, path: Path) -> None:
         with duckdb.connect(config={"threads": 1}) as db:
             db.read_parquet(str(whole), hive_partitioning=False).limit(size, first).create_view("piece")
-            noted = "".join(f", KV_METADATA {{{_quoted(key)}: {_quoted(text)}}}" for key, text in notes.items())
-            db.execute(f"COPY piece TO {_quoted(str(path))} (FORMAT parquet, ROW_GROUP_SIZE {2 * size}{noted})")
+            db.execute(f"COPY piece TO {_quoted(str(path))} (FORMAT parquet, ROW_GROUP_SIZE {2 * size}{options})")
 
+    # It would shred each piece's variants by that piece's values.
+    unshredded = {name: "NULL" for name, kind in zip(relation.columns, relation.types, strict=True) if str(kind) == "VARIANT"}
+    options = _option("KV_METADATA", notes) + _option("SHREDDING", unshredded)
     size = min(size, DUCKDB_GROUP)
     relation.write_parquet(str(whole))
     with duckdb.connect() as db:
