@@ -12,6 +12,9 @@ A query with `LIMIT 10` did not end, because its join still made every pair.
 
 **Rejected.** Ending the reading would be quicker still. But the engine checks that every row was read and every key was heard, and those checks should hold for every query.
 
-**Cost.** None. The tables are still read to their end. A join whose rows go through the store, or to a second join that is not broadcast, still makes all of its pairs.
+**Cost.** None. The tables are still read to their end.
+
+**Open.** A join whose rows go through the store, or to a second join that is not broadcast, still makes all of its pairs. Nobody knows how many of those the limit will need, so the steps would have to take turns. That was not tried.
+[A script](../../test/known/testdata/slow/limit-does-not-stop-a-join-before-a-large-one.py) shows it.
 
 **Test.** `TestALimitStopsAJoinFromMakingMorePairs`.

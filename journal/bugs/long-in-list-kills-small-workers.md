@@ -15,6 +15,6 @@ A relative showed while we tried other long queries: a sum of a `CASE` with 8,00
 
 **Rejected.** Packing a list as it is bound would hide its items from the code that gives durations and categories their meaning.
 
-**Cost.** Such a tree is slower for each row. Its nodes and their kernels still take about 700 bytes each, which is not counted, so tens of thousands of terms can still kill a small worker.
+**Cost.** Such a tree is slower for each row. Its nodes and their kernels still take about 700 bytes each, and an `OR` of 60,000 comparisons still killed such workers. So a clause is refused if it has over 1,024 terms for each MiB of a worker, or fewer below 128 MiB.
 
-**Test.** `TestAPackedListTakesAWorkerAFewBytesForEachItem` and `TestLargeTreesAndChainsOfStringsTakeLittleMemory`. `TestLongListsOfEveryFormHaveAllTheirItems` compares the answers with DuckDB's.
+**Test.** `TestAPackedListTakesAWorkerAFewBytesForEachItem`, `TestAClauseThatWouldFillAWorkerIsRefusedUnlessItsValuesAreInAList` and `TestLargeTreesAndChainsOfStringsTakeLittleMemory`. `TestLongListsOfEveryFormHaveAllTheirItems` compares the answers with DuckDB's.

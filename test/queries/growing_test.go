@@ -81,3 +81,13 @@ func TestALimitStopsAJoinFromMakingMorePairs(t *testing.T) {
 		}
 	})
 }
+
+func TestAClauseThatWouldFillAWorkerIsRefusedUnlessItsValuesAreInAList(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT i AS k FROM range(9) _(i)"}, func(j judge) {
+		small := locksteptest.Options{Ranks: 1, Memory: scarceMemory}
+		if _, err := j.start(t, "SELECT k FROM t WHERE "+each(4000, "k = %d", " OR "), small).Wait(); !strings.Contains(fmt.Sprint(err), "more memory") {
+			t.Errorf("got %v", err)
+		}
+		j.spilledRows(t, queries.Query{Text: "SELECT k FROM t WHERE k IN (" + each(20_000, "%d", ",") + ")"}, small)
+	})
+}

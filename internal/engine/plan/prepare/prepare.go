@@ -10,7 +10,6 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
-	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/meaning"
 	"lockstep/internal/engine/optimize"
@@ -123,36 +122,5 @@ func prepare(ctx context.Context, s *lockstep.Saved) (*planner.Query, error) {
 		}
 		q.Tables = append(q.Tables, t)
 	}
-	pack(q.Root, map[*flow.Node]bool{})
-	return q, nil
-}
-
-// pack packs all expressions of a node, and of those below it that it has not seen.
-func pack(n *flow.Node, seen map[*flow.Node]bool) {
-	var all []*expr.Expr
-	switch seen[n] = true; {
-	case n.Scan != nil:
-		all = append(all, n.Scan.Filter)
-	case n.Map != nil:
-		all = append(slices.Clip(n.Map.Compute), n.Map.Filter)
-	case n.Join != nil:
-		all = append(all, n.Join.Condition)
-	case n.Aggregate != nil:
-		all = append(all, n.Aggregate.Groups...)
-		for _, call := range n.Aggregate.Calls {
-			all = append(all, call.Arg, call.Filter)
-		}
-	case n.Sort != nil:
-		for _, key := range n.Sort.Keys {
-			all = append(all, key.Value)
-		}
-	}
-	for _, e := range all {
-		e.Pack()
-	}
-	for _, in := range n.Inputs {
-		if !seen[in] {
-			pack(in, seen)
-		}
-	}
+	return q, checkTerms(pack(q.Root, map[*flow.Node]bool{}), s.Memory)
 }
