@@ -48,10 +48,7 @@ func (d directory) Remove(ctx context.Context, keys []string) error {
 	return d.removing(ctx, func(root *os.Root) error {
 		dirs := map[string]bool{}
 		for _, key := range keys {
-			key = path.Clean("/" + key)[1:]
-			if link := d.linkAbove(key); isPartition(link) {
-				key = link
-			}
+			key = d.removedAs(key)
 			if err := unlink(ctx, root, key, root.Rename); err != nil {
 				return err
 			}

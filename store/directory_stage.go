@@ -141,8 +141,10 @@ var errStagedGone = fmt.Errorf("its staged upload is gone: %w", ErrNotFound)
 
 // checkFile returns mismatch unless the file holds what s describes. A listed upload describes nothing.
 func (d directory) checkFile(ctx context.Context, key string, s Staged, mismatch error) error {
-	f, err := os.Open(d.URL(key))
-	if err != nil {
+	f, err := os.OpenFile(d.URL(key), os.O_RDONLY|syscall.O_NOFOLLOW, 0)
+	if errors.Is(err, syscall.ELOOP) { // What it leads to is another location's, and may go at any time.
+		return fmt.Errorf("%w: it is a symbolic link", mismatch)
+	} else if err != nil {
 		return err
 	}
 	defer f.Close()

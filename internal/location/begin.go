@@ -100,6 +100,8 @@ func (f *Found) claim(ctx context.Context) error {
 			if err := f.writeClaim(ctx); err != nil {
 				return err
 			}
+		} else if err := f.completeClaim(ctx); err != nil {
+			return err
 		}
 		if f.Follows != 0 {
 			// The sweep fences earlier jobs only if the claim counts already.

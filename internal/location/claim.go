@@ -23,7 +23,6 @@ package location
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,6 +43,11 @@ var errDamaged = errors.New("is damaged: empty the location, or choose another")
 const claimPrefix = joblog.WorkPrefix + "claims/"
 
 func claimKey(n uint32) string { return fmt.Sprintf("%s%08d.json", claimPrefix, n) }
+
+// claimKeys returns a claim's two objects. The one that decides is the only one that earlier releases know.
+func claimKeys(n uint32) joblog.Twice {
+	return joblog.Twice{First: fmt.Sprintf("%s%08d.first", claimPrefix, n), Copy: claimKey(n)}
+}
 
 // Claim gives a location to a job. Claims are numbered and written with
 // create-once, and the highest counts unless it is void. Numbers begin again in a location that
@@ -90,10 +94,9 @@ func ReadOwner(ctx context.Context, s store.Store) (*Owner, error) {
 // ownerAbove returns the highest claim of a listing that is not void, or
 // store.ErrNotFound if there is none with a number above floor.
 func ownerAbove(ctx context.Context, s store.Store, objects []store.Object, floor uint32) (*Owner, error) {
-	for _, object := range slices.Backward(objects) {
-		n := claimNumber(object)
+	for _, n := range slices.Backward(claimNumbers(objects)) {
 		if n <= floor {
-			continue
+			break
 		}
 		o, err := readClaim(ctx, s, n)
 		if err != nil {
@@ -109,11 +112,21 @@ func ownerAbove(ctx context.Context, s store.Store, objects []store.Object, floo
 // claimNumber returns zero for an object that is no claim.
 func claimNumber(o store.Object) (n uint32) {
 	if strings.HasPrefix(o.Key, claimPrefix) {
-		if _, err := fmt.Sscanf(o.Key, claimPrefix+"%d.json", &n); err == nil {
+		if _, err := fmt.Sscanf(o.Key, claimPrefix+"%d", &n); err == nil && (o.Key == claimKey(n) || o.Key == claimKeys(n).First) {
 			return n
 		}
 	}
 	return 0
+}
+
+// claimNumbers returns the numbers of the claims in a listing, in rising order.
+func claimNumbers(objects []store.Object) (numbers []uint32) {
+	for _, o := range objects {
+		if n := claimNumber(o); n > 0 {
+			numbers = append(numbers, n)
+		}
+	}
+	return slices.Compact(numbers)
 }
 
 // lastClaim returns the number of the highest claim in a listing, void or not, or zero.
@@ -125,23 +138,43 @@ func lastClaim(objects []store.Object) (n uint32) {
 }
 
 func readClaim(ctx context.Context, s store.Store, n uint32) (*Owner, error) {
-	data, err := s.Get(ctx, claimKey(n))
-	if unlessHeldBack(err) != nil {
+	var o *Owner
+	key, err := claimKeys(n).Read(ctx, s, func(data []byte) error {
+		if o = (&Owner{Store: s}); claimSeal.unmarshal(data, &o.Claim) != nil || o.Number != n || o.Job == 0 {
+			return errDamaged
+		}
+		return nil
+	})
+	if isUnusable(err) {
+		return nil, fmt.Errorf("the claim %s %w", s.URL(key), errDamaged)
+	} else if err != nil {
 		return nil, err
-	}
-	o := &Owner{Store: s}
-	if json.Unmarshal(data, &o.Claim) != nil || o.Number != n || o.Job == 0 {
-		return nil, fmt.Errorf("the claim %s %w", s.URL(claimKey(n)), errDamaged)
 	}
 	return o, nil
 }
 
 func (o *Owner) writeClaim(ctx context.Context) error {
-	data, err := json.Marshal(o.Claim)
+	data, err := claimSeal.marshal(o.Claim)
 	if err != nil {
 		return err
 	}
-	return o.Store.Create(ctx, claimKey(o.Number), append(data, '\n'))
+	return claimKeys(o.Number).Create(ctx, o.Store, data)
+}
+
+// completeClaim writes the second object of a claim whose writer may have died before that.
+// If that is another's, the next Check fails.
+func (o *Owner) completeClaim(ctx context.Context) error {
+	if _, err := o.Store.Get(ctx, claimKey(o.Number)); !errors.Is(err, store.ErrNotFound) {
+		return unlessHeldBack(err)
+	}
+	data, err := o.Store.Get(ctx, claimKeys(o.Number).First)
+	if err != nil {
+		return unlessNotFound(err)
+	}
+	if err := o.Store.Create(ctx, claimKey(o.Number), data); !errors.Is(err, store.ErrExists) {
+		return err
+	}
+	return nil
 }
 
 // Check returns ErrLost unless the location is still the job's. Its requests go out together.

@@ -168,6 +168,18 @@ func (c *contents) missing() []string {
 	return slices.Sorted(maps.Keys(missing))
 }
 
+// resized returns the files that _SUCCESS lists, and that are there with another size.
+func (c *contents) resized() (keys []string) {
+	published := fileSet{}
+	published.add(c.success)
+	for _, o := range c.objects {
+		if published.names(o.Key) && !published.has(o) {
+			keys = append(keys, o.Key)
+		}
+	}
+	return keys
+}
+
 // keepManifest copies _SUCCESS to where it stays until Tidy. It may be
 // the only proof that the files are a job's, and is removed before them.
 func (c *contents) keepManifest(ctx context.Context) error {

@@ -256,8 +256,11 @@ func Continue(ctx context.Context, s store.Store, job wire.Job) (*Found, error) 
 		return nil, lost(s)
 	}
 	found, err := c.progress(ctx, o, log)
-	if err != nil || found.Published {
+	if err != nil {
 		return found, err
+	}
+	if found.Published {
+		return found, c.checkSizes()
 	}
 	return found, o.settle(ctx)
 }

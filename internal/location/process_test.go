@@ -37,6 +37,8 @@ type process struct {
 
 	// firstFile is the number in the names of its files.
 	firstFile int
+	// partitions has the folder of each rank's file.
+	partitions [ranks]string
 	// writesNothing makes it a program without output files.
 	writesNothing bool
 	// hasNoRounds makes it a program whose first plan commits the job.
@@ -286,7 +288,7 @@ func (p *process) work(ctx context.Context, job wire.Job, rank wire.Rank, attemp
 	if p.writesNothing {
 		return c, nil
 	}
-	upload, err := p.Stage(ctx, joblog.FileKey(job, "", joblog.NoPosition, rank, attempt, p.firstFile, ".parquet"))
+	upload, err := p.Stage(ctx, joblog.FileKey(job, p.partitions[rank], joblog.NoPosition, rank, attempt, p.firstFile, ".parquet"))
 	if err != nil {
 		return c, err
 	}

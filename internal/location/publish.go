@@ -347,14 +347,14 @@ func (o *Owner) removeDamagedSuccess(ctx context.Context, log *joblog.History, s
 	return o.removeIfInCharge(ctx, log, objects[:1])
 }
 
-// confirm takes _SUCCESS back if a file was lost, or the location emptied, just before it appeared. No store
+// confirm takes _SUCCESS back if a file was lost or cut short, or the location emptied, just before it appeared. No store
 // can make it depend on them. If the output is whole, the job has succeeded whatever has become of its claim.
 func (o *Owner) confirm(ctx context.Context) error {
 	c, err := list(ctx, o.Store)
 	if err != nil || !c.lacksFilesOf(o.Job) {
 		return nil //nolint:nilerr // _SUCCESS stands, and the last listing that was answered had every file
 	}
-	gone := fmt.Errorf("%s went as _SUCCESS appeared: run the same command again", o.Store.URL(c.missing()[0]))
+	gone := fmt.Errorf("%s changed or went as _SUCCESS appeared: run the same command again", o.Store.URL(append(c.missing(), c.resized()...)[0]))
 	err = c.takeSuccessBack(ctx, func(context.Context) error { return nil })
 	if loss := o.Check(ctx); errors.Is(loss, ErrLost) {
 		gone = loss

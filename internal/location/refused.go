@@ -296,8 +296,8 @@ func (o *Owner) judge(ctx context.Context) (string, error) {
 		return "", err
 	}
 	verdict, fenced := regained, false
-	for _, object := range slices.Backward(claims) {
-		passed, err := readClaim(ctx, o.Store, claimNumber(object))
+	for _, n := range slices.Backward(claimNumbers(claims)) {
+		passed, err := readClaim(ctx, o.Store, n)
 		if errors.Is(err, store.ErrNotFound) {
 			return "", lost(o.Store)
 		} else if err != nil {

@@ -2,7 +2,9 @@ package location
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/wire"
@@ -16,24 +18,52 @@ func remove(ctx context.Context, s store.Store, objects []store.Object, allowed 
 	if len(objects) == 0 {
 		return nil
 	}
-	var files []string
-	for _, o := range objects {
-		if !isSuccess(o) {
-			files = append(files, o.Key)
-		}
-	}
+	files := slices.DeleteFunc(keysOf(objects), func(key string) bool { return key == SuccessKey })
 	return s.WithFence(ctx, func(ctx context.Context) error {
 		if err := allowed(ctx); err != nil {
 			return err
 		}
+		// Half of an output is of no use to anybody.
+		if err := store.CheckRemovable(ctx, s, files); err != nil {
+			return fmt.Errorf("%w: nothing was removed, so put that right and run the same command again", err)
+		}
 		// It goes first. Every job's has the same name, so it is removed only if it is the version that was listed.
 		if at := slices.IndexFunc(objects, isSuccess); at >= 0 {
-			if err := s.RemoveVersion(ctx, objects[at]); err != nil {
+			if err := removeSuccess(ctx, s, objects[at]); err != nil {
 				return err
 			}
 		}
 		return s.Remove(ctx, files)
 	})
+}
+
+func keysOf(objects []store.Object) (keys []string) {
+	for _, o := range objects {
+		keys = append(keys, o.Key)
+	}
+	return keys
+}
+
+// A _SUCCESS that stays is removed again for as long as a store tries a request that fails.
+const removalPatience, removalInterval = time.Minute, time.Second
+
+// removeSuccess returns once a listing shows that success has gone, since files are swapped
+// on the strength of that. A gateway can answer a request that it has not passed on.
+func removeSuccess(ctx context.Context, s store.Store, success store.Object) error {
+	for range removalPatience / removalInterval {
+		if err := s.RemoveVersion(ctx, success); err != nil {
+			return err
+		}
+		if listed, err := s.List(ctx, SuccessKey); err != nil || !slices.Contains(listed, success) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(removalInterval):
+		}
+	}
+	return fmt.Errorf("%s is still there, though the store keeps saying that it has removed it: %w", s.URL(SuccessKey), store.ErrUnavailable)
 }
 
 // removeIfInCharge is remove for a coordinator, which may for as long as no other job or coordinator has followed it.
@@ -56,8 +86,10 @@ func (c *contents) takeSuccessBack(ctx context.Context, check func(context.Conte
 	})
 }
 
-// lacksFilesOf reports whether _SUCCESS is the job's, and a file that it lists is not there.
-func (c *contents) lacksFilesOf(job wire.Job) bool { return c.succeeded(job) && !c.whole() }
+// lacksFilesOf reports whether _SUCCESS is the job's, and a file that it lists is not there or has another size.
+func (c *contents) lacksFilesOf(job wire.Job) bool {
+	return c.succeeded(job) && (!c.whole() || len(c.resized()) > 0)
+}
 
 // takeOwnSuccessBack removes a job's _SUCCESS if that stands without its files.
 func takeOwnSuccessBack(ctx context.Context, s store.Store, job wire.Job) error {

@@ -1,10 +1,8 @@
 package location
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
@@ -140,12 +138,8 @@ func (o *Owner) noteRestored(ctx context.Context, snapshot *report.Snapshot, log
 
 // checkSizes fails if a file that _SUCCESS lists is there with another size.
 func (c *contents) checkSizes() error {
-	published := fileSet{}
-	published.add(c.success)
-	for _, o := range c.objects {
-		if published.names(o.Key) && !published.has(o) {
-			return unusable("the job had finished, but its file %s has changed: remove it, and give --overwrite to run the job again", c.store.URL(o.Key))
-		}
+	if keys := c.resized(); len(keys) > 0 {
+		return unusable("the job had finished, but its file %s has changed: remove it, and give --overwrite to run the job again", c.store.URL(keys[0]))
 	}
 	return nil
 }
@@ -173,8 +167,7 @@ func (o *Owner) ReadReport(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	r := &report.Report{}
-	// The reports of earlier releases have no hash.
-	if at := bytes.LastIndex(data, []byte(reportHash)); at >= 0 && !bytes.Equal(data, withHash(data[:at])) || json.Unmarshal(data, r) != nil {
+	if reportSeal.unmarshal(data, r) != nil {
 		return nil, store.ErrNotFound
 	}
 	return r, nil
@@ -182,17 +175,9 @@ func (o *Owner) ReadReport(ctx context.Context) (*report.Report, error) {
 
 // WriteReport keeps the job's report beside its log.
 func (o *Owner) WriteReport(ctx context.Context, r *report.Report) error {
-	data, err := json.Marshal(r)
+	data, err := reportSeal.marshal(r)
 	if err != nil {
 		return err
 	}
-	return o.Store.Put(ctx, joblog.ReportKey(o.Job), withHash(bytes.TrimSuffix(data, []byte("}"))))
-}
-
-// reportHash begins a stored report's last member, which is the hash of all the text before it.
-const reportHash = `,"report_hash":`
-
-// withHash ends a JSON object that lacks its closing brace.
-func withHash(members []byte) []byte {
-	return slices.Concat(members, []byte(reportHash+`"`+store.Hash(members)+`"}`))
+	return o.Store.Put(ctx, joblog.ReportKey(o.Job), data)
 }

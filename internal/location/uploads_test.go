@@ -121,11 +121,12 @@ func (w *world) holdBack(key string) *process {
 }
 
 func TestARecordThatTheStoreHoldsBackIsDamagedAndNoOutage(t *testing.T) {
-	for record, sameCommandSays := range map[string]string{"_SUCCESS": "<nil>", "report": "<nil>", "claims/": "is damaged", "log-copy/00000001": "<nil>", "log-copy/00000002": "is damaged"} {
+	for record, sameCommandSays := range map[string]string{"_SUCCESS": "<nil>", "report": "<nil>", "claims/00000001.json": "is damaged", "log-copy/00000001": "<nil>", "log-copy/00000002": "is damaged"} {
 		for _, overwrite := range []bool{false, true} {
 			simulate(t, modelOfMinIO, 0, func(w *world) {
 				job, keys := w.finish("job", false).job, w.keys("")
-				w.drop(w.keys(joblog.LogPrefix(job))[1]) // Entry 2 has only its copy left.
+				w.drop(w.keys(joblog.LogPrefix(job))[1])  // Entry 2 has only its copy left.
+				w.drop("_lockstep/claims/00000001.first") // So has the claim.
 				key := keys[slices.IndexFunc(keys, func(key string) bool { return strings.Contains(key, record) })]
 				if _, err := location.Submit(w.Context(), &w.holdBack(key).Store.(*holdingBack).unreadable, submission("job", overwrite)); !errors.Is(err, store.ErrUnavailable) {
 					w.violate("an outage of %s ends with %v", record, err)

@@ -1,0 +1,166 @@
+package location_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/location"
+	"lockstep/internal/proto/wire"
+	"lockstep/store"
+)
+
+// deaf says of so many removals of _SUCCESS that they are done, and does nothing.
+type deaf struct {
+	store.Store
+	times int
+}
+
+func (s *deaf) RemoveVersion(ctx context.Context, o store.Object) error {
+	if s.times--; s.times >= 0 {
+		return nil
+	}
+	return s.Store.RemoveVersion(ctx, o)
+}
+
+func TestNoFileIsSwappedUnderASuccessThatWasOnlySaidToBeRemoved(t *testing.T) {
+	for _, times := range []int{1, 3, forever} {
+		simulate(t, modelOfS3, 0, func(w *world) {
+			earlier, next := w.finish("earlier", false), w.untilCommit("next", true)
+			next.Store = &deaf{w.store, times}
+			w.wakeAll()
+			w.awaitAll()
+			if times != forever && !w.succeeded(next) || times == forever && (next.err == nil || !w.succeeded(earlier)) {
+				w.violate("after %d false replies it ends with %v", times, next.err)
+			}
+		})
+	}
+}
+
+// cutting empties a file as the first _SUCCESS appears.
+type cutting struct {
+	store.Store
+	world *world
+}
+
+func (s cutting) Publish(ctx context.Context, staged store.Staged) error {
+	if staged.Key == location.SuccessKey {
+		_ = s.Put(ctx, s.world.keys("part-")[0])
+	}
+	return s.Store.Publish(ctx, staged)
+}
+
+func TestSuccessIsTakenBackFromAFileThatWasCutShortJustBefore(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		p := &process{Store: cutting{w.store, w}, name: "job"}
+		if err := p.submit(w.Context(), submission("job", false)); err == nil || w.succeeded(p) {
+			w.violate("it ends with %v, and leaves %v", err, w.keys(""))
+		}
+		w.finish("job", false)
+	})
+}
+
+func TestATakeoverFindsNoSuccessOverAFileThatWasCutShort(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		defer w.empty()
+		job := w.finish("job", false).job
+		_ = w.store.Put(w.Context(), w.keys("part-")[0])
+		if _, err := location.Continue(w.Context(), w.store, job); err == nil {
+			w.violate("it has succeeded")
+		}
+	})
+}
+
+func TestAStagedFileThatIsASymbolicLinkIsMadeAgain(t *testing.T) {
+	original := t.TempDir()
+	simulate(t, realDirectory, 0, func(w *world) {
+		p := w.untilCommit("job", false)
+		staged, _ := filepath.Glob(w.store.URL("_lockstep/staged/part-*"))
+		for _, name := range staged {
+			target := filepath.Join(original, filepath.Base(name))
+			if err := errors.Join(os.Rename(name, target), os.Symlink(target, name)); err != nil {
+				w.Error(err)
+			}
+		}
+		w.wakeAll()
+		if w.run(); len(staged) != ranks || !w.succeeded(p) {
+			w.violate("with %d links it ends with %v", len(staged), p.err)
+		}
+		_ = os.RemoveAll(original)
+	})
+}
+
+func TestHarmToOneObjectOfAClaimCostsNothing(t *testing.T) {
+	for _, finished := range []bool{false, true} {
+		simulate(t, modelOfS3, 0, func(w *world) {
+			ctx := w.Context()
+			w.finish("earlier", false)
+			p := w.untilCommit("job", true)
+			if finished {
+				w.wakeAll()
+				w.run()
+			}
+			for _, key := range w.keys("_lockstep/claims/") {
+				expectTheJob := func(harm string) {
+					found, err := location.Submit(ctx, w.store, submission("job", false))
+					_, statusErr := location.ReadStatus(ctx, w.store)
+					if err := errors.Join(err, statusErr); err != nil || found.Job != p.job || found.Ranks != ranks || !found.Overwrite {
+						w.violate("with %s as %s, the job is not found as it was: %v", key, strings.TrimSpace(harm), err)
+					}
+				}
+				sound, _ := w.store.Get(ctx, key)
+				w.drop(key)
+				expectTheJob("nothing")
+				harms := [][]byte{nil, sound[:len(sound)/2]}
+				for i := range sound {
+					harms = append(harms, slices.Concat(sound[:i], []byte{sound[i] ^ 1}, sound[i+1:]))
+				}
+				for _, damaged := range harms {
+					_ = w.store.Put(ctx, key, damaged)
+					expectTheJob(string(damaged))
+				}
+				_ = w.store.Put(ctx, key, sound)
+			}
+		})
+	}
+}
+
+func TestAClaimWhoseWriterDiedHalfWayIsCompleted(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.submit("job", false, forever).slow = "create _lockstep/claims/00000001.json"
+		w.run()
+		job := w.finish("job", false).job
+		if w.drop(w.keys("_lockstep/claims/")[0]); w.claimant() != job {
+			w.violate("one object was all that the claim had")
+		}
+	})
+}
+
+// runInPartitions runs a job with --overwrite, each of whose ranks writes to one partition.
+func runInPartitions(t *testing.T, s store.Store, name, first, second string) (wire.Job, error) {
+	p := &process{Store: s, name: name, partitions: [ranks]string{first, second}}
+	found, err := location.Submit(t.Context(), s, submission(name, true))
+	if err == nil && found.Log.Leader == nil {
+		err = found.Begin(t.Context(), noPlan)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return found.Job, p.lead(t.Context(), found)
+}
+
+func requireWholeOutputOf(t *testing.T, s store.Store, job wire.Job) {
+	t.Helper()
+	found, files := (&world{T: t, store: s}).success()
+	if found != job {
+		t.Fatalf("_SUCCESS is of job %v, not %v", found, job)
+	}
+	for key := range files {
+		_, err := s.Get(t.Context(), key)
+		noError(t, err)
+	}
+}

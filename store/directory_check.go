@@ -1,0 +1,89 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"lockstep/internal/watchdog"
+)
+
+// CheckRemovable fails if a fenced Remove would fail at one of the keys, as far as the store
+// can tell beforehand. A bucket cannot. It removes nothing.
+func CheckRemovable(ctx context.Context, s Store, keys []string) error {
+	d, ok := s.(directory)
+	if !ok {
+		return nil
+	}
+	tried := map[string]bool{}
+	return d.client.withFile(ctx, &d.client.writes, func() error {
+		for _, key := range keys {
+			watchdog.Feed(ctx)
+			name := d.URL(d.removedAs(key))
+			dir, err := filepath.Dir(name), checkUnprotected(name)
+			if err == nil && !tried[dir] {
+				tried[dir], err = true, d.tryMovingFrom(dir)
+			}
+			if unlessMissing(err) != nil {
+				return fmt.Errorf("%s cannot be removed: %w", name, err)
+			}
+		}
+		return nil
+	})
+}
+
+// removedAs returns the name whose removal takes key out of the store.
+func (d directory) removedAs(key string) string {
+	if link := d.linkAbove(key); isPartition(link) {
+		return link
+	}
+	return path.Clean("/" + key)[1:]
+}
+
+// tryMovingFrom fails unless a file can be made in dir and moved to the root. A
+// directory's mode does not show that: it may have an ACL, or be a mount point.
+func (d directory) tryMovingFrom(dir string) error {
+	temp := tempPrefix + rand.Text()
+	from, to := filepath.Join(dir, temp), d.URL(temp)
+	if err := os.WriteFile(from, nil, 0o666); err != nil {
+		return fmt.Errorf("its folder cannot be written to: %w", errors.Unwrap(err))
+	}
+	if err := syscall.Rename(from, to); err != nil {
+		_ = os.Remove(from)
+		return fmt.Errorf("files cannot be moved between its folder and %s: %w", d.root, err)
+	}
+	return os.Remove(to)
+}
+
+// checkUnprotected fails for a file that stays even if its directory may be written to.
+func checkUnprotected(name string) error {
+	file, err := os.Lstat(name)
+	if err != nil {
+		return err
+	}
+	dir, err := os.Stat(filepath.Dir(name))
+	if err != nil {
+		return err
+	}
+	if dir.Mode()&fs.ModeSticky != 0 && !isOurs(dir) && !isOurs(file) {
+		return fmt.Errorf("it is another user's, in a folder with the sticky bit: %w", fs.ErrPermission)
+	}
+	// A file that is only read-only gives EACCES, and can be removed.
+	if file.Mode().IsRegular() && errors.Is(unix.Access(name, unix.W_OK), syscall.EPERM) {
+		return fmt.Errorf("it is immutable: %w", fs.ErrPermission)
+	}
+	return nil
+}
+
+func isOurs(info fs.FileInfo) bool {
+	user := os.Geteuid()
+	return user == 0 || user == int(info.Sys().(*syscall.Stat_t).Uid)
+}
