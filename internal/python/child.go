@@ -35,8 +35,9 @@ type child struct {
 	life context.Context
 	kill func()
 	// record is what it has last told of its steps, as the JSON of a recorded.
-	record    []byte
-	libraries library.Reader
+	record      []byte
+	libraries   library.Reader
+	environment environment
 }
 
 func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration) error {
@@ -75,7 +76,7 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 		ended(fmt.Errorf("its Python process ended in the step (%v)", cmd.ProcessState))
 	}()
 	conn := watchedConn{ours, cmd.Process.Pid, hangTimeout}
-	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, kill: kill}
+	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, kill: kill, environment: environment{}}
 	return nil
 }
 

@@ -2,19 +2,19 @@ package python
 
 import (
 	"cmp"
-	"crypto/pbkdf2"
 	"crypto/rand"
-	"crypto/sha256"
 	"maps"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+
+	"lockstep/internal/python/library"
 )
 
 // notSettings matches the variables that describe a machine, a session or its right of access. A job can be resumed with others.
 var notSettings = regexp.MustCompile(`(?i)^(_|PATH|HOME|(OLD)?PWD|USER(NAME)?|L(OG)?NAME|SHELL|SHLVL|HOST(NAME)?|DISPLAY|TMUX|` +
-	`(COLOR)?TERM|(NO|FORCE)_COLOR|COLUMNS|LINES|LANG(UAGE)?|LC_[A-Z]+|TE?MP(DIR)?|LD_LIBRARY_PATH|VIRTUAL_ENV|` +
+	`(COLOR)?TERM|(NO|FORCE)_COLOR|COLUMNS|LINES|LANG(UAGE)?|LC_[A-Z]+|TE?MP(DIR)?|LD_LIBRARY_PATH|VIRTUAL_ENV|GOMAXPROCS|` +
 	`PYTHON(PATH|HOME|USERBASE|UNBUFFERED|DONTWRITEBYTECODE)|CUDA_VISIBLE_DEVICES|(XDG|SSH|CONDA|AWS|LOCKSTEP|SLURMD?|PBS|LSB|SGE)_.*|` +
 	`(HTTPS?|ALL|NO)_PROXY|SSL_CERT_(DIR|FILE)|KRB5CCNAME|NETRC|TOKEN|AZURE_.*_KEY|.*(_NUM_THREADS|_CA_BUNDLE|_CREDENTIALS|_TOKEN(_FILE)?|` +
 	`PASS(WORD|WD|PHRASE)|API_?KEY|(CLIENT|API)_SECRET|_SECRET_KEY|ACCESS_KEY(_ID|_SECRET)?))$`)
@@ -44,18 +44,6 @@ type settings struct {
 // anyVariable is among the names that steps have looked up if they may have read others unseen: in a copy of the environment, a command or ctypes.
 const anyVariable = "="
 
-// stretching makes each guess at a value cost what one at a well-kept password does, since the log may have more readers than the environment.
-const stretching = 600_000
-
-func (s settings) digest(name string) []byte {
-	value, isSet := os.LookupEnv(name)
-	if !isSet {
-		return nil
-	}
-	digest, _ := pbkdf2.Key(sha256.New, value, []byte(s.Salt+name), stretching, 16) // It fails only for bad lengths.
-	return digest
-}
-
 // add takes in the variables that steps have looked up, and those that the program names.
 func (s *settings) add(args Args, read []string) {
 	if args.Remote != nil {
@@ -69,7 +57,7 @@ func (s *settings) add(args Args, read []string) {
 	}
 	for _, name := range read {
 		if _, known := s.Digests[name]; !known {
-			s.Digests[name] = s.digest(name)
+			s.Digests[name] = library.Digest(s.Salt, name)
 		}
 	}
 }
@@ -82,7 +70,7 @@ func (s settings) changed(args Args) string {
 	names := slices.AppendSeq(args.namedVariables(s.Unseen), maps.Keys(s.Digests))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if !slices.Equal(s.digest(name), s.Digests[name]) {
+		if !slices.Equal(library.Digest(s.Salt, name), s.Digests[name]) {
 			return name
 		}
 	}
@@ -93,23 +81,29 @@ var (
 	// variableInText matches a name that is a whole string, follows a shell's dollar sign, or is a field of a class.
 	variableInText = regexp.MustCompile(`(?m)['"](\w+)['"]|\$\{?(\w+)|^[ \t]+(\w+): *\w`)
 	ignoresCase    = regexp.MustCompile(`\.(lower|upper|casefold)\b|BaseSettings`)
+	// localTime matches the ways to it in the standard library and in those of tables, and the ways to compute a name.
+	localTime = regexp.MustCompile(`(?i)local.?time|mktime|str[fp]time|ctime|timestamp|time.?zone|altzone|daylight|tz|FromTicks|` +
+		`\b(now|today|zipfile|make_archive|getattr|attrgetter|methodcaller|eval|exec)\b`)
 )
 
 // shortestPrefix keeps a string such as "A" from naming many variables. A prefix that ends in "_" may be shorter.
 const shortestPrefix = 3
 
-// namedVariables returns the settings that count without a look-up. C reads TZ for every local time.
+// namedVariables returns the settings that count without a look-up. C reads TZ for every local time, so that counts if the program may ask for one.
 // If steps may have read others unseen, those count whose names, or prefixes such as "APP_", are in the program's text.
 func (s Source) namedVariables(unseen bool) []string {
-	names := []string{"TZ"}
-	if !unseen {
-		return names
-	}
 	var text []byte
 	for _, m := range s.Modules {
 		if !strings.HasPrefix(m.Path, "/carried/") {
 			text = append(append(text, m.Source...), '\n')
 		}
+	}
+	var names []string
+	if unseen || localTime.Match(text) {
+		names = []string{"TZ"}
+	}
+	if !unseen {
+		return names
 	}
 	spell := strings.Clone
 	if ignoresCase.Match(text) {

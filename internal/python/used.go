@@ -8,11 +8,11 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 
 	"lockstep"
 	"lockstep/internal/python/library"
-	"lockstep/store"
 )
 
 // Only running a step shows all that it loads and reads. Python records that (_used.py), each rank reports it, and every plan
@@ -22,7 +22,8 @@ import (
 type used struct {
 	Loaded library.Versions
 	// Variables are the names that they have looked up in the environment.
-	Variables []string
+	Variables   []string
+	Environment environment
 	// Reads says how a program that declares no inputs may have read some, or is empty if it has read none.
 	Reads string
 	// Generates says that they may have written Python code: they wrote one of the sources, or ran a command.
@@ -41,6 +42,9 @@ type recorded struct {
 	// Rewritten says that a file there is no longer what it was when it was loaded. Loose says so of each file that was loaded from elsewhere.
 	Rewritten bool
 	Loose     map[string]bool
+	// Changed has the change time that each of those had when it was first loaded.
+	Changed   map[string]int64
+	Python    string
 	Variables []string
 	Reads     string
 	Generates bool
@@ -59,21 +63,25 @@ func (c *child) news(ctx context.Context, told orders) (news used, touched bool,
 	if c.args.Remote != nil && c.args.Remote.Function != "" { // Its code stands for all that it can load.
 		return news, false, nil
 	}
+	news.Environment = c.environment.news(told, slices.Concat(told.Used.Variables, news.Variables))
 	news.Generates, news.Young = r.Generates, map[string]bool{}
 	for file, rewritten := range r.Loose {
 		// One that has gone, or is compiled and younger than the job, is taken for code that a step has generated.
-		if info, err := os.Stat(file); told.Used.Loaded[file] != 0 || err == nil && store.ChangeTime(info) < told.Began {
+		if _, err := os.Stat(file); told.Used.Loaded[file] != 0 || err == nil && r.Changed[file] < told.Began {
 			r.Places[file], r.Rewritten = []string{file}, r.Rewritten || rewritten
 		} else if err == nil && !r.Generates && slices.Contains(sources, path.Ext(file)) {
 			r.Places[file], news.Young[file] = []string{file}, rewritten
 		}
 	}
-	news.Loaded, err = c.libraries.Versions(ctx, r.Places)
+	if news.Loaded, err = c.libraries.Versions(ctx, r.Places); err != nil {
+		return news, false, err
+	}
+	news.Loaded[library.Python] = library.PythonVersion(r.Python)
 	maps.DeleteFunc(news.Loaded, func(key string, version uint64) bool {
 		was, known := told.Used.Loaded[key]
 		return known && was == version
 	})
-	return news, r.Rewritten, err
+	return news, r.Rewritten, nil
 }
 
 // judgeYoung takes young files out of the reports if any rank may have generated them. Otherwise somebody has edited them, and they are libraries.
@@ -95,8 +103,12 @@ func (u *used) add(reports []stepReport) error {
 	before := u.Loaded
 	u.Loaded = library.Versions{}
 	maps.Copy(u.Loaded, before)
+	if u.Environment == nil {
+		u.Environment = environment{}
+	}
 	first := map[string]int{}
 	for rank, report := range reports {
+		u.Environment.add(report.News.Environment)
 		for _, key := range slices.Sorted(maps.Keys(report.News.Loaded)) {
 			_, isOld := before[key]
 			switch was, known := u.Loaded[key]; {
@@ -106,8 +118,8 @@ func (u *used) add(reports []stepReport) error {
 			case isOld:
 				return lockstep.Fatal(fmt.Errorf("%w. Rank %d, on %s, has another %s than earlier rounds had", changed("the program's libraries"), rank, report.Host, key))
 			default:
-				return lockstep.Fatal(fmt.Errorf("rank %d, on %s, has another version of the library %s than rank %d, on %s: install the same on every node",
-					rank, report.Host, key, first[key], reports[first[key]].Host))
+				return lockstep.Fatal(fmt.Errorf("rank %d, on %s, has another version of %s than rank %d, on %s: install the same on every node",
+					rank, report.Host, describeKey(key), first[key], reports[first[key]].Host))
 			}
 		}
 		u.Variables, u.Reads = append(u.Variables, report.News.Variables...), max(u.Reads, report.News.Reads)
@@ -130,7 +142,9 @@ func outdated(ctx context.Context, saved *lockstep.Saved) (string, error) {
 	if name := state.Settings.changed(args); name != "" {
 		return "the environment variable " + name + ", which its program uses, was changed", nil
 	}
-	q := library.Question{Home: args.localProgram().Home, Keys: slices.Sorted(maps.Keys(state.Used.Loaded))}
+	had := state.Used.Environment.settings()
+	maps.Copy(had, state.Used.Loaded)
+	q := library.Question{Home: args.localProgram().Home, Keys: slices.Sorted(maps.Keys(had)), Salt: saltOf(state.Began)}
 	if len(q.Keys) == 0 {
 		return "", nil
 	}
@@ -139,9 +153,19 @@ func outdated(ctx context.Context, saved *lockstep.Saved) (string, error) {
 		return "", fmt.Errorf("no worker's machine has said what libraries it has: %w", syscall.EHOSTUNREACH)
 	}
 	for _, key := range q.Keys {
-		if !slices.ContainsFunc(answers, func(now library.Versions) bool { return now[key] == state.Used.Loaded[key] }) {
-			return "the library " + key + " was changed", nil
+		if !slices.ContainsFunc(answers, func(now library.Versions) bool { version, knows := now[key]; return !knows || version == had[key] }) {
+			return describeKey(key) + " was changed", nil
 		}
 	}
 	return "", nil
+}
+
+func describeKey(key string) string {
+	if name, is := strings.CutPrefix(key, library.VariableKey("")); is {
+		return "the workers' environment variable " + name
+	}
+	if key == library.Python {
+		return key
+	}
+	return "the library " + key
 }

@@ -1,6 +1,5 @@
 """Workers and standbys whose machines are not like the submitter's."""
 
-import contextlib
 import os
 import shutil
 
@@ -67,22 +66,26 @@ def test_a_launcher_is_asked_whether_its_libraries_have_changed():
     assert answer(TWO_NODES, workers=2, overwrite=True) == [22, 22]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the submitter's libraries are compared instead")
-def test_gap_a_launcher_that_passes_on_no_output_tells_of_its_libraries(monkeypatch):
-    put_libraries(here=1, node=1)
+@pytest.mark.parametrize(("start", "here"), [("exec", 1), ("setsid -f", 333)])
+def test_a_launcher_that_passes_on_no_output_tells_of_its_libraries(monkeypatch, start, here):
+    put_libraries(here=here, node=1)
     monkeypatch.setenv("PYTHONPATH", os.path.abspath("here"))
-    silent = "PYTHONPATH=$PWD/node >/dev/null 2>&1 exec"
-    assert answer(silent) == [1]
+    silent = f"PYTHONPATH=$PWD/node >/dev/null 2>&1 {start}"
+    assert answer(silent) == answer(silent) == [1]
     put_libraries(node=22)
     with pytest.raises(lockstep.Refused, match="the library rates was changed"):
         answer(silent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks do not compare their versions of Python")
-def test_gap_a_job_fails_if_its_nodes_have_different_pythons():
+def test_a_job_fails_if_its_nodes_have_different_pythons():
     """A Python that gives another version stands for one."""
     put("home/program.py", "# lockstep-input:\nimport sys\ndef step(r): r.write({'v': [sys.version]})")
     for node in "ab":
         put(f"{node}/sitecustomize.py", "import sys\nsys.version += __file__.split('/')[-2]")
-    with contextlib.suppress(lockstep.Failed):
-        assert len(set(answer(TWO_NODES, workers=2))) == 1
+    with pytest.raises(lockstep.Failed, match="another version of Python"):
+        answer(TWO_NODES, workers=2)
+
+
+def test_a_variable_in_which_workers_differ_is_no_setting():
+    put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['TASK']]})")
+    assert answer("TASK=$$ exec", workers=2) == answer("TASK=$$ exec", workers=2)

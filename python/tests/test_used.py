@@ -1,6 +1,5 @@
 """What only running a step shows to be a part of its job."""
 
-import contextlib
 import os
 import pathlib
 import shutil
@@ -13,6 +12,7 @@ import pytest
 from test_identity import SITE, answer, host, put, run, site  # noqa: F401
 
 import lockstep
+from lockstep import _used
 
 pytestmark = pytest.mark.usefixtures("site")
 
@@ -289,8 +289,7 @@ def test_a_module_that_is_edited_in_the_first_round_is_a_part_of_the_job():
         run()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the command may have generated the module")
-def test_gap_an_edit_in_the_first_round_is_noticed_though_a_step_runs_a_command():
+def test_an_edit_in_the_first_round_is_noticed_though_a_step_runs_a_command():
     assert answer_with_an_edit_in_round_one("os.system('true')") == [22, 22]
 
 
@@ -300,13 +299,12 @@ def test_gap_a_program_that_declares_nothing_and_reads_nothing_with_another_libr
     assert answer() == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a look-up in a copy of the environment is not seen")
-def test_gap_a_variable_that_only_a_library_finds_in_a_copy_is_a_part_of_the_job(monkeypatch):
+def test_a_variable_that_only_a_library_finds_in_a_copy_is_a_part_of_the_job(monkeypatch):
     put(f"{SITE}/rates.py", "import os\nv = dict(os.environ).get('DEPTH', '1')")
     fail_in_round_two("# lockstep-input:\nimport rates", "rates.v")
     monkeypatch.setenv("DEPTH", "2")
-    with contextlib.suppress(lockstep.Refused):
-        assert answer() == ["2", "2"]
+    with pytest.raises(lockstep.Refused, match="variable DEPTH"):
+        run()
 
 
 @pytest.mark.xfail(strict=True, raises=lockstep.Refused, reason="a credential is known only by its name")
@@ -316,26 +314,26 @@ def test_gap_a_job_resumes_with_a_new_credential_of_an_unusual_name(monkeypatch)
     assert answer() == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command's own environment is compared")
-def test_gap_a_variable_that_only_workers_have_is_a_part_of_the_job():
+def test_a_variable_that_only_workers_have_is_a_part_of_the_job():
     put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['DEPTH']]})")
     answer(launcher="env DEPTH=1", advertise="127.0.0.1")
-    with contextlib.suppress(lockstep.Refused):
-        assert answer(launcher="env DEPTH=2", advertise="127.0.0.1") == ["2"]
+    with pytest.raises(lockstep.Refused, match="workers' environment variable DEPTH"):
+        run(launcher="env DEPTH=2", advertise="127.0.0.1")
+    assert run(launcher="env DEPTH=1 OTHER=2", advertise="127.0.0.1").report["already_finished"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a group that is given to entry_points() is recorded")
-def test_gap_a_new_plugin_makes_another_job_if_its_group_is_selected_later():
+def test_a_new_plugin_makes_another_job_if_its_group_is_selected_later():
     put_plugin(SITE, "len(importlib.metadata.entry_points().select(group='mine'))")
     answer()
     put(f"{SITE}/second-1.dist-info/METADATA", "Name: second\nVersion: 1\n")
+    put(f"{SITE}/second-1.dist-info/entry_points.txt", "[console_scripts]\ntool = second:main\n")
+    assert run().report["already_finished"]
     put(f"{SITE}/second-1.dist-info/entry_points.txt", "[mine]\nbetter = second\n")
-    with contextlib.suppress(lockstep.Refused):
-        assert answer() == [2]
+    with pytest.raises(lockstep.Refused, match="was changed"):
+        run()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="libraries in /lib and /usr/lib are left out")
-def test_gap_the_system_s_c_libraries_are_a_part_of_the_job():
+def test_the_system_s_c_libraries_are_a_part_of_the_job():
     """A link that is turned from one of the system's libraries to another stands for an upgrade."""
     mapped = pathlib.Path("/proc/self/maps").read_text().split()
     libc, libm = (next(file for file in mapped if f"/{name}.so" in file) for name in ("libc", "libm"))
@@ -345,5 +343,25 @@ def test_gap_the_system_s_c_libraries_are_a_part_of_the_job():
     answer()
     os.remove("libv.so")
     os.symlink(libm, "libv.so")
-    with contextlib.suppress(lockstep.Refused):
-        assert answer() == [True]
+    with pytest.raises(lockstep.Refused, match=r"libv\.so was changed"):
+        run()
+
+
+@pytest.mark.parametrize("name", ["libhts.so.3", "libmpfr.so.6", "blas/libblas.so.3", "libc.so.6", "libssl.so.3"])
+def test_of_the_system_s_libraries_only_the_platform_s_are_left_out(name):
+    assert _used._is_platforms(f"/usr/lib/x86_64-linux-gnu/{name}") == (name in ("libc.so.6", "libssl.so.3"))
+
+
+@pytest.mark.parametrize("library", ["time", "pandas", "pyarrow"])
+def test_a_job_that_uses_no_local_time_resumes_in_another_zone(monkeypatch, library):
+    fail_in_round_two(f"# lockstep-input:\nimport {library}", "1")
+    monkeypatch.setenv("TZ", "XYZ-9")
+    assert answer() == [1, 1]
+
+
+def test_the_zone_counts_if_a_library_may_use_it(monkeypatch):
+    put(f"{SITE}/rates.py", "import time\nv = time.localtime(0).tm_hour")
+    fail_in_round_two("# lockstep-input:\nimport rates", "rates.v")
+    monkeypatch.setenv("TZ", "XYZ-9")
+    with pytest.raises(lockstep.Refused, match="variable TZ"):
+        run()

@@ -2,11 +2,13 @@ package launch
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"time"
 
@@ -24,6 +26,8 @@ type Ticket struct {
 	Lifetime time.Duration `json:"lifetime"`
 	// Question, if set, is all that the process is started for. It prints AnswerWords and the answer's JSON.
 	Question *library.Question `json:"question,omitempty"`
+	// ReplyTo, if set, is a URL to which it posts that JSON instead.
+	ReplyTo string `json:"reply_to,omitempty"`
 }
 
 // AnswerWords set that answer apart from whatever else the command prints.
@@ -36,8 +40,16 @@ func (t Ticket) Answer(out io.Writer) error {
 		return err
 	}
 	text, _ := json.Marshal(versions) // It has only strings and numbers.
-	_, err = fmt.Fprintf(out, "%s%s\n", AnswerWords, text)
-	return err
+	if t.ReplyTo == "" {
+		_, err = fmt.Fprintf(out, "%s%s\n", AnswerWords, text)
+		return err
+	}
+	direct := http.Client{Transport: &http.Transport{}, Timeout: time.Minute} // A worker uses no proxy to reach that machine either.
+	reply, err := direct.Post(t.ReplyTo, "application/json", bytes.NewReader(text))
+	if err != nil {
+		return err
+	}
+	return reply.Body.Close()
 }
 
 // Encode returns one word, with no comma or quote for a scheduler to trip over.

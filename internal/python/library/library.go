@@ -134,8 +134,9 @@ func LastWritten(ctx context.Context, places []string) (last string) {
 	return last
 }
 
+// stampOf has the size for a link that is turned to another file of an image, in which all have one time.
 func stampOf(file string, info fs.FileInfo) uint64 {
-	return xxh3.HashStringSeed(file, uint64(store.ChangeTime(info)))
+	return xxh3.HashStringSeed(file, uint64(store.ChangeTime(info)+info.Size()))
 }
 
 // writesOf is a file's part of Set.Writes. uv and conda share files among environments by hard links, so making or

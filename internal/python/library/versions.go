@@ -4,16 +4,24 @@ import (
 	"context"
 	"maps"
 	"path/filepath"
-	"slices"
+	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // LookAtInstalled keeps a look at installed libraries, of about 20 ms, from doubling the time of short rounds.
 const LookAtInstalled = time.Second
 
-// Versions has a hash of what steps have loaded, or zero for what is not there. A key is a top-level
-// name, or the path of a file that was loaded otherwise. The hash does not depend on where a name leads.
+// Versions has a hash of what steps have loaded, or zero for what is not there. A key is a top-level name, the path
+// of a file that was loaded otherwise, Python, or a VariableKey. The hash does not depend on where a name leads.
 type Versions map[string]uint64
+
+// Python is the key of the interpreter, which stands for the standard library.
+const Python = "Python itself"
+
+// PythonVersion is given sys.version.
+func PythonVersion(text string) uint64 { return xxh3.HashString(text) }
 
 // A Reader gives a worker the Versions after each of its steps. The zero value is ready.
 type Reader struct {
@@ -61,6 +69,8 @@ type Question struct {
 	// Home is the program's directory.
 	Home string
 	Keys []string
+	// Salt is for the versions of variables.
+	Salt string
 }
 
 // Answer returns this machine's.
@@ -70,19 +80,33 @@ func (q Question) Answer(ctx context.Context) (Versions, error) {
 		return nil, err
 	}
 	defer python.stop()
-	located := map[string][]string{}
+	answer, located, names := Versions{}, map[string][]string{}, []string{}
 	for _, key := range q.Keys {
-		located[key] = []string{key}
+		switch variable, isVariable := strings.CutPrefix(key, VariableKey("")); {
+		case key == Python:
+			answer[key] = PythonVersion(python.version)
+		case isVariable:
+			answer[key] = VariableVersion(q.Salt, variable)
+		case filepath.IsAbs(key):
+			located[key] = []string{key}
+		default:
+			names = append(names, key)
+		}
 	}
-	named, err := python.locate(slices.DeleteFunc(append([]string{}, q.Keys...), filepath.IsAbs))
+	named, err := python.locate(names)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(located, named)
-	return new(Reader).Versions(ctx, located)
+	libraries, err := new(Reader).Versions(ctx, located)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(answer, libraries)
+	return answer, nil
 }
 
-// Workers returns the answers of the machines that run a job's workers. There may be none.
+// Workers returns the answers of the machines that run a job's workers. There may be none, and one may lack keys that it cannot tell.
 type Workers func(context.Context, Question) []Versions
 
 type workersKey struct{}

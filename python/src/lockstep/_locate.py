@@ -5,16 +5,20 @@ import importlib.util
 import json
 import os
 import pathlib
+import re
 import sys
 
 ANSWERS = 3  # a descriptor of its own, since whatever Python runs at its start may print
 STANDARD = os.path.dirname(os.__file__)
+# Commands are no plugins, and nodes may differ in their tools.
+ANY_PLUGINS = rb"(?m)^\s*\[(?!(console|gui)_scripts\])"
 
 
 def _registrations(section: str) -> list[str]:
-    """Returns the files in which distributions add plugins to a group."""
+    """Returns the files in which distributions add plugins to a group, or with "[]" to any."""
     files = [file for folder in sys.path for file in glob.glob(f"{glob.escape(folder)}/*-info/entry_points.txt")]
-    return [file for file in files if os.access(file, os.R_OK) and section.encode() in pathlib.Path(file).read_bytes()]
+    heading = ANY_PLUGINS if section == "[]" else re.escape(section.encode())
+    return [file for file in files if os.access(file, os.R_OK) and re.search(heading, pathlib.Path(file).read_bytes())]
 
 
 def places(name: str) -> list[str]:

@@ -7,6 +7,7 @@ import contextlib
 import importlib.machinery
 import json
 import os
+import posix
 import re
 import sys
 from collections.abc import Iterator
@@ -14,12 +15,22 @@ from types import CodeType, FrameType
 from typing import Any
 
 # An entry is one of these letters, some text and a zero byte.
-NAME, OWN_NAME, FILE, VARIABLE, READ, READER, GENERATES = "nofvrcg"
+NAME, OWN_NAME, FILE, VARIABLE, READ, READER, GENERATES, COPIER = "nofvrcge"
 # These two are anyVariable and sources in Go.
 ANY_VARIABLE = "="
 SOURCES = (".py", ".zip", ".whl", ".egg")
 STANDARD = tuple(f"{os.path.dirname(file)}/" for file in (os.__file__, os.path.realpath(os.__file__)))
 SYSTEM = ("/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/")
+# The system's libraries that count as a part of the machine: language runtimes, compression, logins, the network and drivers.
+PLATFORM = re.compile(
+    r"/gconv/|/ossl-modules/|/engines-|/sasl2/|/pkcs11/|/ld-|/lib(nss|nvidia|krb5|gssapi|brotli|ldap|lber|ng|curl)[^/]*$|/lib("
+    r"c|m|mvec|dl|rt|pthread|util|nsl|anl|resolv|crypt|gcc_s|stdc\+\+|gomp|atomic|ffi|uuid|expat|readline|tinfo|ncursesw?|"
+    r"z|bz2|lzma|zstd|lz4|deflate|ssl|crypto|gnutls|nettle|hogweed|gcrypt|gpg|tasn1|p11|k5crypto|com_err|keyutils|sasl2|"
+    r"ssh2?|idn2|psl|rtmp|unistring|tirpc|selinux|systemd|cap|cuda)[-.][^/]*$"
+)
+# A string that may name a variable, or with a last underscore several.
+VARIABLE_IN_TEXT = re.compile(rb"""['"]([A-Z][A-Z0-9_]+)['"]""")
+INHERITED = tuple(map(os.fsdecode, posix.environ))
 NO_INPUTS = ("/proc/", "/sys/", "/dev/null", "/dev/urandom")
 COMMANDS = {"os.system", "os.exec", "os.posix_spawn", "subprocess.Popen"}
 # The audit events by which data can come in, other than `open`.
@@ -46,6 +57,8 @@ class Record:
         # What the parent has taken from the file so far.
         self._taken: dict[str, set[str]] = {kind: set() for kind in (NAME, OWN_NAME, VARIABLE, READ, READER, GENERATES)}
         self._signatures: dict[str, str] = {}
+        self._changed: dict[str, int] = {}
+        self._copiers: set[str] = set()
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._audit)
         self._watch_variables()
@@ -58,8 +71,8 @@ class Record:
                     os.write(self._descriptor, entry.encode(errors="surrogatepass"))
 
     def _note_file(self, name: str) -> None:
-        if signature := _signature(name):
-            self._note(FILE, f"{signature} {os.path.abspath(name)}")
+        with contextlib.suppress(OSError, ValueError):
+            self._note(FILE, f"{os.stat(name).st_ctime_ns} {_signature(name)} {os.path.abspath(name)}")
 
     def find_spec(self, name: str, parent: Any = None, *_: Any) -> None:
         """Is asked before each import, and finds nothing."""
@@ -81,6 +94,8 @@ class Record:
             self._note_opened(os.fsdecode(args[0]), args[2], sys._getframe().f_back)
         elif event in ("os.rename", "os.link", "os.symlink"):
             self._note_written(os.fsdecode(args[1]))
+        elif event == "ctypes.dlopen" and "/" in (name := os.fsdecode(args[0] or "")) and not _is_platforms(name):
+            self._note_file(name)  # It may be a link, of which the memory map has only the target.
         elif event in COMMANDS:
             self._note(GENERATES, "")
         if event in COMMANDS or event == "ctypes.dlsym":
@@ -105,12 +120,18 @@ class Record:
         if self._is_programs(sys._getframe(1).f_back, ("/carried/",)):
             self._note(VARIABLE, ANY_VARIABLE)
 
+    def _note_copier(self, frame: FrameType | None) -> None:
+        """Notes the library's file that goes through the whole environment. Look-ups in its copy cannot be seen."""
+        while frame and (frame.f_code.co_filename.startswith("<frozen") or _is_standard(frame.f_code.co_filename)):
+            frame = frame.f_back
+        if frame and frame.f_code.co_filename not in self._own_files:
+            self._note(COPIER, frame.f_code.co_filename)
+
     def _note_group(self, frame: FrameType | None) -> None:
         """Notes which plugins importlib.metadata is looking for. It reads the entry points of all distributions."""
         while frame:
-            asks = frame.f_code.co_name == "entry_points" and "importlib" in frame.f_code.co_filename
-            if asks and (group := frame.f_locals.get("params", {}).get("group")):
-                self._note(NAME, f"[{group}]")
+            if frame.f_code.co_qualname == "entry_points" and "importlib" in frame.f_code.co_filename:
+                self._note(NAME, f"[{frame.f_locals.get('params', {}).get('group', '')}]")
             frame = frame.f_back
 
     def _is_programs(self, frame: FrameType | None, others: tuple[str, ...]) -> bool:
@@ -128,6 +149,7 @@ class Record:
 
         def names(variables: Any) -> Iterator[Any]:
             self._note_any_variable()
+            self._note_copier(sys._getframe().f_back)
             for name in iterate(variables):
                 listed[name] = name
                 yield name
@@ -150,27 +172,39 @@ class Record:
 
         entries = os.pread(self._descriptor, os.fstat(self._descriptor).st_size, 0).decode(errors="surrogatepass")
         os.ftruncate(self._descriptor, 0)
-        rewritten = set()
+        rewritten, copiers = set(), set()
         for entry in entries.split("\0")[:-1]:
+            if entry[0] == COPIER:
+                copiers.add(entry[1:])
+                continue
             if entry[0] != FILE:
                 self._taken[entry[0]].add(entry[1:])
                 continue
-            signature, _, file = entry[1:].partition(" ")
-            if file in self._own_files or file.startswith(STANDARD) and "-packages/" not in file:
+            changed, signature, file = entry[1:].split(" ", 2)
+            if file in self._own_files or _is_standard(file):
                 continue
+            self._changed.setdefault(file, int(changed))
             if not self._signatures.setdefault(file, signature) == signature == _signature(file):
                 rewritten.add(file)
+        self._taken[VARIABLE].update(*map(_variables_named_in, copiers - self._copiers))
+        self._copiers |= copiers
         importlib.machinery.PathFinder.invalidate_caches()
         located = {name: places(name) for name in self._taken[NAME]}
         inside = tuple(f"{spell(p)}/" for found in located.values() for p in found for spell in (str, os.path.realpath))
         # A file that hid a library for a while is in no place by now.
         hiding = tuple(f"{folder}/{name}{end}" for folder in sys.path for name in located if located[name] for end in "./")
         imported = self._taken[OWN_NAME].union(self._job.get("Imports", ()))
+        loose = [file for file in self._signatures if not f"{file}/".startswith(inside)]
+        has_other_code = any(located.get(name) for name in imported - TABLE_LIBRARIES) or self._job.get("Pinned")
+        if has_other_code or any("-packages/" not in file for file in loose):  # It may ask C for the local time.
+            self._taken[VARIABLE].add("TZ")
         if not self._taken[READER]:
             imported -= TABLE_LIBRARIES
         used = {
             "Places": {name: found for name, found in located.items() if self._is_library(name, found)},
-            "Loose": {file: file in rewritten for file in self._signatures if not f"{file}/".startswith(inside)},
+            "Loose": {file: file in rewritten for file in loose},
+            "Changed": {file: self._changed[file] for file in loose},
+            "Python": sys.version,
             "Rewritten": any(f"{file}/".startswith(inside + hiding) for file in rewritten),
             "Variables": sorted(self._taken[VARIABLE]),
             "Generates": bool(self._taken[GENERATES]),
@@ -183,6 +217,24 @@ class Record:
         if not places:
             return name not in sys.stdlib_module_names and not name.startswith("_sysconfigdata")
         return not any(f"{file}/".startswith(f"{place}/") for place in places for file in self._own_files)
+
+
+def _is_standard(file: str) -> bool:
+    return file.startswith(STANDARD) and "-packages/" not in file
+
+
+def _is_platforms(library: str) -> bool:
+    return library.startswith(SYSTEM) and bool(PLATFORM.search(library))
+
+
+def _variables_named_in(file: str) -> set[str]:
+    try:
+        with open(file, "rb") as source:
+            names = {name.decode() for name in VARIABLE_IN_TEXT.findall(source.read())}
+    except OSError:
+        return set()
+    prefixes = tuple(name for name in names if name.endswith("_"))
+    return names | {name for name in INHERITED if name.startswith(prefixes)}
 
 
 def _names_a_reader(code: CodeType) -> bool:
@@ -206,10 +258,10 @@ def _signature(file: str) -> str:
 
 
 def _mapped() -> set[str]:
-    """Returns this process's shared libraries, but for the operating system's."""
+    """Returns this process's shared libraries, but for those of the PLATFORM."""
     try:
         with open("/proc/self/maps", errors="surrogateescape") as maps:
             files = {line[line.find("/") : -1] for line in maps if ".so" in line}
     except OSError:
         return set()
-    return {file for file in files if not file.startswith(SYSTEM) and ".so." in f"{os.path.basename(file)}."}
+    return {file for file in files if not _is_platforms(file) and ".so." in f"{os.path.basename(file)}."}
