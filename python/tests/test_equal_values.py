@@ -116,15 +116,27 @@ def test_a_step_can_shuffle_by_text_and_then_by_its_whole_part_unless_it_loads_a
     assert sorted(run(program % "b", workers=2).dataset().to_table()["code"].to_pylist()) == [250, 250, 401]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shuffle cannot know what it will be joined with")
 @pytest.mark.parametrize("word", ["", "0x10", "7_000.4"])
-def test_gap_keys_that_round_alike_beside_one_word_are_joined_or_refused(word):
+def test_keys_that_round_alike_beside_a_blank_or_an_odd_spelling_are_refused(word):
     program = f"""
         import duckdb, pyarrow as pa
         def step(r):
             tables = pa.table(dict(k=[str(i + 0.4) for i in range(20, 60)] + [{word!r}])), pa.table(dict(k=range(20, 60)))
             a, b = (r.shuffle(t[:0] if r.rank else t, "k") for t in tables)
             r.write(duckdb.sql("FROM (FROM a WHERE k != '') JOIN b USING (k)"))
+        """
+    with pytest.raises(lockstep.Failed, match="cast both keys to one type"):
+        run(program, workers=3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shuffle cannot know which rows a join will leave out")
+def test_gap_keys_that_round_alike_beside_one_word_are_joined_or_refused():
+    program = """
+        import duckdb, pyarrow as pa
+        def step(r):
+            tables = pa.table(dict(k=[str(i + 0.4) for i in range(20, 60)] + ["unknown"])), pa.table(dict(k=range(20, 60)))
+            a, b = (r.shuffle(t[:0] if r.rank else t, "k") for t in tables)
+            r.write(duckdb.sql("FROM (FROM a WHERE k != 'unknown') JOIN b USING (k)"))
         """
     with contextlib.suppress(lockstep.Failed):
         assert run(program, workers=3).dataset().count_rows() == 40

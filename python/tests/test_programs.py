@@ -244,10 +244,23 @@ def test_ops_in_other_orders_fail_the_job_behind_a_decorator_or_super(run, metho
         run(BEST_IN_TWO_ORDERS % method)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="functions outside the class are not followed")
-def test_gap_ops_in_other_orders_fail_the_job_behind_a_function_that_is_given_self(run):
+@pytest.mark.parametrize(
+    "member",
+    [
+        "__slots__ = ['column']",
+        "import functools; best = functools.cache(Base.best)",
+        "column = property(lambda self: self.kept['by'], lambda self, by: setattr(self, 'kept', dict(by=by)))",
+    ],
+)
+def test_ops_in_other_orders_fail_the_job_however_the_object_keeps_its_setting(run, member):
     with pytest.raises(lockstep.Failed, match="different orders"):
-        run(BEST_IN_TWO_ORDERS % "def best(self, a, b): return pick(self, a, b)")
+        run(BEST_IN_TWO_ORDERS % member)
+
+
+@pytest.mark.parametrize("helper", ["pick", "Base.best"])
+def test_ops_in_other_orders_fail_the_job_behind_a_function_that_is_given_self(run, helper):
+    with pytest.raises(lockstep.Failed, match="different orders"):
+        run(BEST_IN_TWO_ORDERS % f"def best(self, a, b): return {helper}(self, a, b)")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a right program makes the very same calls")

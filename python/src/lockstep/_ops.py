@@ -1,6 +1,7 @@
 """The ops of reductions. A tree combines the ranks' values in groups, so a result must not depend on the groups."""
 
 import contextlib
+import dis
 import functools
 import hashlib
 import inspect
@@ -8,9 +9,9 @@ import itertools
 import operator
 import sys
 import zlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
-from types import BuiltinFunctionType, CodeType, FunctionType, MethodType
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, Literal, TypeAlias, TypeVar
 
 T = TypeVar("T")
@@ -80,34 +81,66 @@ def _plain(v: Any, depth: int) -> object:
     parts: Iterable[Any] = ()
     if isinstance(v, tuple | list):
         parts = v
+    elif isinstance(v, dict):
+        parts = v.values()
     elif isinstance(v, functools.partial):
         parts = v.func, *_bound(v)
     elif isinstance(v, FunctionType):
         parts = _bound(v)
     elif callable(v) and not isinstance(v, type | BuiltinFunctionType):
         parts = _attributes(v.__self__, v.__func__) if isinstance(v, MethodType) else _attributes(v, type(v).__call__)
-    return [_plain(part, depth - 1) for part in itertools.islice(parts, MOST_PARTS if depth else 0)]
+    return [_plain(part, depth - 1) for part in list(itertools.islice(parts, MOST_PARTS if depth else 0))]
 
 
 def _attributes(owner: object, method: object) -> list[Any]:
-    """Returns those of an object's attributes that a method names, or its other methods and properties that this one does."""
+    """Returns those of an object's attributes that a method names, or code that it may hand the object to."""
     names: set[str] = set()
     seen: set[FunctionType] = set()
-    unread = [method]
+    unread = deque([(method, 0)])  # Each comes with how many calls lie between it and the class.
     while unread:
-        if isinstance(v := unread.pop(), property):
-            unread.append(v.fget)
+        v, away = unread.popleft()
+        if isinstance(v, property | staticmethod):
+            unread.append((v.fget if isinstance(v, property) else v.__func__, away))
+        elif type(v).__module__ == "functools":  # It wraps a function, as cache does.
+            unread.append((getattr(v, "func", None) or getattr(v, "__wrapped__", None), away))
         elif isinstance(v, FunctionType) and v not in seen:
             seen.add(v)
-            unread += [v.__code__, *_bound(v)]  # A decorator's wrapper is bound to the method.
-        elif isinstance(v, CodeType):
-            names.update(v.co_names)
-            unread += v.co_consts
-            for name in v.co_names:
-                members = [vars(c)[name] for c in type(owner).__mro__ if name in vars(c)]
-                unread += members if "super" in v.co_names else members[:1]
-    own = getattr(owner, "__dict__", {})
-    return [own[name] for name in sorted(names) if name in own]
+            named, hands_on = _read(v.__code__, (*v.__code__.co_varnames, "")[0])
+            names.update(named)
+            unread += [(bound, away) for bound in _bound(v)]  # A decorator's wrapper is bound to the method.
+            for name in named:
+                members = [(vars(c)[name], away) for c in type(owner).__mro__ if name in vars(c)]
+                unread += members if "super" in named else members[:1]
+            if (hands_on or away) and away < DEEPEST:
+                unread += [(helper, away + 1) for helper in _helpers(v, named)]
+    return [_stored(owner, name) for name in sorted(names) if _stored(owner, name) is not None]
+
+
+def _stored(owner: object, name: str) -> Any:
+    """Returns an attribute if it is an entry, a slot or a tuple's field. A property could do anything."""
+    is_field = isinstance(owner, tuple) and name in getattr(owner, "_fields", ())
+    if is_field or inspect.ismemberdescriptor(getattr(type(owner), name, None)):
+        return getattr(owner, name, None)
+    return getattr(owner, "__dict__", {}).get(name)
+
+
+@functools.cache
+def _read(code: CodeType, variable: str) -> tuple[list[str], bool]:
+    """Returns the names in some code, and whether it does more with a variable than use its attributes."""
+    names, hands_on = set(code.co_names), False
+    for load, then in itertools.pairwise(i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG"):
+        if "LOAD_FAST" in load.opname or load.opname == "LOAD_DEREF":
+            *others, last = load.argval if isinstance(load.argval, tuple) else [load.argval]
+            hands_on |= variable in others or variable == last and not then.opname.endswith(("_ATTR", "_METHOD"))
+    for inner_names, inner_hands_on in (_read(c, variable) for c in code.co_consts if isinstance(c, CodeType)):
+        names, hands_on = names.union(inner_names), hands_on or inner_hands_on
+    return sorted(names), hands_on
+
+
+def _helpers(caller: FunctionType, names: list[str]) -> list[object]:
+    """Returns the globals that a function names, and what it names of those that are modules or classes."""
+    found = [*_bound(caller), *(caller.__globals__[name] for name in names if name in caller.__globals__)]
+    return found + [vars(v)[name] for v in found if isinstance(v, type | ModuleType) for name in names if name in vars(v)]
 
 
 class Order:

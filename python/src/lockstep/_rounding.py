@@ -85,12 +85,20 @@ def _differs_from_its_spelling(floats: pa.Array) -> bool:
 def _traits_of_text(path: Path, a: pa.Array) -> list[Trait]:
     try:
         for some in a[:SAMPLE], a:
-            text = pc.ascii_trim_whitespace(some)
+            text = _as_arrow_spells(pc.ascii_trim_whitespace(some))
             sizes = pc.abs(text.cast(pa.float64()))
     except pa.ArrowInvalid:
         return [Trait(path, WORDS, True)]
     places = _most_places(text.filter(pc.and_(pc.greater(sizes, 0), pc.invert(pc.ascii_is_decimal(text)))))
     return [Trait(path, TEXT, True, places), *_changes_by_floats(path, sizes, places)]
+
+
+def _as_arrow_spells(text: pa.Array) -> pa.Array:
+    """Leaves out blanks, which stand for NULL, and integers in other bases. DuckDB casts those, and digits with underscores."""
+    if pc.all(pc.ascii_is_decimal(text)).as_py():
+        return text
+    text = text.filter(pc.invert(pc.match_substring_regex(text, r"(?i)^(0x[0-9a-f_]+|0b[01_]+)?$")))
+    return pc.replace_substring_regex(text, r"_(\d)", r"\1")
 
 
 def _most_places(numbers: pa.Array) -> int:
