@@ -12,16 +12,21 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"lockstep/internal/proc"
 	"lockstep/internal/python/library"
+	"lockstep/python"
 	"lockstep/store"
 )
 
 // socketBuffer lets a large value cross with few wake-ups.
 const socketBuffer = 2 << 20
+
+// sweepTimeout keeps a process that cannot be killed from holding up the report of a failed step.
+const sweepTimeout = 5 * time.Second
 
 // child is the Python process that forks the steps (_parent.py). It and they end with the worker, and it ends as a step that dies does.
 type child struct {
@@ -33,7 +38,8 @@ type child struct {
 	out       *bufio.Writer
 	// life ends, with the reason, when the process has.
 	life context.Context
-	kill func()
+	// kill ends it. reap does so when it has hung up, and so may be dead and have left orphans.
+	kill, reap func()
 	// record is what it has last told of its steps, as the JSON of a recorded.
 	record      []byte
 	libraries   library.Reader
@@ -63,6 +69,7 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 
 	ctx, kill := context.WithCancel(context.Background())
 	cmd := command(ctx, args.Source)
+	var killed atomic.Bool // by this worker, which then kills its descendants too
 	cmd.Dir, cmd.ExtraFiles = c.directory, []*os.File{theirs, theirLifeline}
 	if err := cmd.Start(); err != nil {
 		kill()
@@ -73,10 +80,14 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 		_ = cmd.Wait() // ProcessState says how it ended.
 		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
 		_, _ = ours.Close(), lifeline.Close()
+		if !cmd.ProcessState.Exited() && !killed.Load() {
+			killMarked()
+		}
 		ended(fmt.Errorf("its Python process ended in the step (%v)", cmd.ProcessState))
 	}()
 	conn := watchedConn{ours, cmd.Process.Pid, hangTimeout}
-	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, kill: kill, environment: environment{}}
+	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, environment: environment{}}
+	c.kill, c.reap = func() { killed.CompareAndSwap(false, ctx.Err() == nil); kill() }, kill
 	return nil
 }
 
@@ -102,13 +113,22 @@ func command(ctx context.Context, source Source) *exec.Cmd {
 	return cmd
 }
 
+// killMarked ends the processes of this worker's steps that no parent leads to any more.
+func killMarked() {
+	ctx, cancel := context.WithTimeout(context.Background(), sweepTimeout)
+	defer cancel()
+	script, _ := python.Source.ReadFile("src/lockstep/_mark.py")                                // It is embedded.
+	_ = exec.CommandContext(ctx, library.Interpreter(), "-P", "-S", "-c", string(script)).Run() // The step has failed anyway.
+}
+
 // ask sends a message, and returns the child's next.
 func (c *child) ask(m message) (next message, err error) {
 	if err = m.write(c.out); err == nil {
 		next, err = readMessage(c.in)
 	}
 	if err != nil && !errors.Is(err, errHangs) {
-		_ = c.Close()
+		c.reap()
+		<-c.life.Done()
 		err = context.Cause(c.life)
 	}
 	return next, err

@@ -365,3 +365,48 @@ def pool():  # Its own thread is the last to hold it.
 @pytest.mark.parametrize("statement", ["executor()", "pool()"])
 def test_a_pool_that_is_slow_to_end_by_itself_does_not_fail_a_step(run, statement):
     run(SLOW + HEAD + statement, workers=1)
+
+
+def test_no_process_outlives_a_step_whose_parent_is_killed(run):
+    program = """
+        import fcntl
+        def step(r):
+            lock = open(HERE / "lock", "w")
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # The first attempt's tool would still hold it.
+            if first(r, 0):
+                note(subprocess.Popen(["sleep", "100"], stdin=lock, start_new_session=True).pid)
+                os.kill(os.getppid(), 9)
+        """
+    run(program, workers=1)
+
+
+def test_a_step_and_its_tools_can_print_when_nobody_reads_that():
+    step = "def step(r): print('x' * 200_000), subprocess.run(['echo', 'y'], check=True)"
+    pathlib.Path("program.py").write_text(f"import subprocess\n{step}")
+    command = [pathlib.Path(sys.executable).with_name("lockstep"), "run", "program.py", "--out", "out", "--workers", "1"]
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "w") as broken:
+        subprocess.run(command, stdout=broken, stderr=broken, check=True)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "r.rank or r.write({'a': a})",
+        "assert is_whole(r.broadcast(a))",
+        "assert list(map(is_whole, r.deliver({} if r.rank else {1: a}).values())) == [True] * r.rank",
+    ],
+)
+def test_a_step_can_write_or_send_half_of_its_memory(call):
+    program = f"""
+        import numpy, pyarrow
+        def step(r):
+            a = None if r.rank else numpy.random.default_rng(1).integers(2**63, size=r.memory // 2 // 8)
+            def digest(a): return len(a), a.sum(), a[::100_000].tolist()
+            def is_whole(b): return digest(b) == wanted
+            wanted = r.broadcast(r.rank or digest(a))
+            {call}
+        """
+    pathlib.Path("program.py").write_text(textwrap.dedent(program))
+    lockstep.run("program.py", out="out", workers=2, memory="1GiB", progress=False)

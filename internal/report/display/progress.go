@@ -130,11 +130,12 @@ func (p *Progress) Log(text string) {
 	p.log(text)
 }
 
-// Write prints whole lines of other text above the bar.
+// Write prints whole lines of other text above the bar. It never fails: the pipe that steps print to would be closed, and their job fail.
 func (p *Progress) Write(text []byte) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(text), p.print(string(text))
+	_ = p.print(string(text))
+	return len(text), nil
 }
 
 // Clear takes the bar away.

@@ -42,3 +42,7 @@ class Mark:
 def _stat(pid: int) -> list[bytes]:
     with open(f"/proc/{pid}/stat", "rb") as file:
         return file.read().rpartition(b")")[2].split()
+
+
+if __name__ == "__main__":  # The worker runs this when somebody else has killed the steps' parent.
+    Mark().kill_all()

@@ -13,7 +13,9 @@ from pyarrow import types
 
 from lockstep import _arrow, _columns, _frames
 from lockstep._arrow import Path
-from lockstep._worker import Part
+from lockstep._worker import Outgoing, Part
+
+SLICE = 1 << 20  # How many values are cast at once, since a cast copies them.
 
 
 class _ForPandas(NamedTuple):
@@ -58,7 +60,7 @@ def file_of(table: pa.Table) -> tuple[int, list[Part]]:
     table, file = _as_file(table)
     orders = [(path, _arrow.deserialize(entries)) for path, entries in _columns.orders_of(table)]
     words = [(path, entries.to_pylist()) for path, entries in orders if _arrow.is_text(entries.type)]
-    schema = pq.read_schema(pa.BufferReader(file)).remove_metadata()
+    schema = pq.read_schema(pa.BufferReader(pa.py_buffer(file.view()))).remove_metadata()
     frame = _for_pandas(table)
     valued = [path for i, name in enumerate(table.column_names) for path in valued_places(table[i], name)]
     leaves = [leaf for field in schema for leaf in _arrow.leaves(field.type, (field.name,)).items()]
@@ -96,7 +98,8 @@ def _for_pandas(table: pa.Table) -> _ForPandas:
         if not has_null:
             found.full.append(path)
         is_exact = not has_null or path[0] in nullable or types.is_decimal(t)
-        if (types.is_integer(t) or types.is_decimal(t)) and is_exact and not all(map(_are_doubles, chunks)):
+        slices = (values.slice(start, SLICE) for values in chunks for start in range(0, len(values), SLICE))
+        if (types.is_integer(t) or types.is_decimal(t)) and is_exact and not all(map(_are_doubles, slices)):
             found.at_risk.append(path)
     return found
 
@@ -114,7 +117,7 @@ def _all(truths: pa.Array) -> bool:
     return bool(pc.all(truths, min_count=0).as_py())
 
 
-def _as_file(table: pa.Table) -> tuple[pa.Table, pa.Buffer]:
+def _as_file(table: pa.Table) -> tuple[pa.Table, Outgoing]:
     """Returns a table in the layouts that its file has, and that file."""
     try:
         return _written(table)
@@ -122,8 +125,8 @@ def _as_file(table: pa.Table) -> tuple[pa.Table, pa.Buffer]:
         return _written(_arrow.without_views(table))
 
 
-def _written(table: pa.Table) -> tuple[pa.Table, pa.Buffer]:
-    file = pa.BufferOutputStream()
+def _written(table: pa.Table) -> tuple[pa.Table, Outgoing]:
+    file = Outgoing()
     for i, field in enumerate(table.schema):
         column, text = table.select([i]), str(field.type)
         if "_view" in text and "extension<" not in text:  # pyarrow cannot read a view together with every other layout.
@@ -133,7 +136,7 @@ def _written(table: pa.Table) -> tuple[pa.Table, pa.Buffer]:
         if column.field(0) != field:
             table = table.set_column(i, column.field(0), column[0])
     pq.write_table(table, file)
-    return table, file.getvalue()
+    return table, file
 
 
 def _readable_dictionary(a: pa.Array, _: Path) -> pa.Array | None:

@@ -29,8 +29,8 @@ def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modul
     worker, preload, prctl = Worker(descriptor), Preload(), ctypes.CDLL(None).prctl
     # A process whose parent ends becomes a child of this one. Lambda forbids that, and not every kernel lists children.
     adopts = prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1)) == 0 and os.path.exists(CHILDREN)
-    mark = None if adopts else Mark()
-    if mark:
+    mark = Mark()
+    if not adopts:
         mark.kill_all()  # The worker may have ended an earlier Python in the middle of a step.
     prctl(PR_GET_NAME, name := ctypes.create_string_buffer(16))
     with contextlib.suppress(Exception):  # The step meets the same mistake, and reports it.
@@ -42,8 +42,7 @@ def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modul
                 try:
                     os.setpgid(0, 0)
                     _tie_group_to(lifeline)
-                    if mark:
-                        mark.take()
+                    mark.take()
                     preload.begin_step()
                     _step.run(worker, descriptor, worker.receive(), program)
                     record.note_mapped()
@@ -55,7 +54,7 @@ def serve(descriptor: int, lifeline: int, program: str, source: bytes, own_modul
                 pass
             prctl(PR_SET_NAME, name)
             _kill_the_rest(pid)
-            if mark:
+            if not adopts:
                 mark.kill_all()
             if not farewell[0]:
                 _end_likewise(ended[1])

@@ -1,12 +1,13 @@
 """The connection to the worker that runs this process. internal/python/message.go has the format."""
 
 import contextlib
+import io
 import mmap
 import os
 import socket
 import struct
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, NoReturn, TypeAlias
 
 # A part of a message, as buffers of bytes that need not be joined.
@@ -21,6 +22,32 @@ class Message(NamedTuple):
     name: str
     number: int
     parts: list[Data]
+
+
+class Outgoing(io.RawIOBase):
+    """A file in memory for a Part. It grows without being copied, and gives its memory up as the worker takes its bytes."""
+
+    def __init__(self) -> None:
+        self._data = mmap.mmap(-1, LARGE, mmap.MAP_PRIVATE)
+
+    def __len__(self) -> int:
+        return self._data.tell()
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        if (size := len(self) + len(data)) > len(self._data):
+            self._data.resize(size + LARGE)
+        return self._data.write(data)
+
+    def view(self) -> memoryview:
+        return memoryview(self._data)[: len(self)]
+
+    def drain(self) -> Iterator[memoryview]:
+        for start in range(0, len(self), LARGE):
+            yield self.view()[start : start + LARGE]
+            self._data.madvise(mmap.MADV_DONTNEED, start, LARGE)
 
 
 class Worker:
@@ -50,7 +77,8 @@ class Worker:
         self._sending = True
         self._out.write(HEADER.pack(name.encode(), number, len(parts)) + struct.pack(f"<{len(parts)}q", *sizes))
         for part in parts:
-            self._out.writelines(part)
+            for buffer in part:
+                self._out.writelines(buffer.drain() if isinstance(buffer, Outgoing) else [buffer])
         self._out.flush()
         self._sending = False
 
