@@ -149,6 +149,10 @@ func outdated(ctx context.Context, saved *lockstep.Saved) (string, error) {
 		return "", nil
 	}
 	answers := q.AskWorkers(ctx, args.Remote == nil)
+	if len(answers) == 0 && state.Finished {
+		return "", fmt.Errorf("the job has run to its end, and its output is untouched, but this command cannot tell whether that is current, "+
+			"since no worker's machine has said what libraries it has (%w): repeat it when one can, or ask `lockstep status`", syscall.EHOSTUNREACH)
+	}
 	if len(answers) == 0 {
 		return "", fmt.Errorf("no worker's machine has said what libraries it has: %w", syscall.EHOSTUNREACH)
 	}

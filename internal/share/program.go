@@ -75,10 +75,8 @@ func Attach(p lockstep.Program) lockstep.Program {
 	}
 	if p.Outdated != nil {
 		attached.Outdated = func(ctx context.Context, saved *lockstep.Saved) (string, error) {
-			if !saved.Plan.Commit { // That one has no frame.
-				if _, err := unwrap(saved); err != nil {
-					return "", err
-				}
+			if _, err := unwrap(saved); err != nil {
+				return "", err
 			}
 			return p.Outdated(ctx, saved)
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lockstep"
+	"lockstep/input"
 	"lockstep/locksteptest"
 )
 
@@ -22,6 +23,32 @@ func TestAJobIsRefusedIfItsProgramFindsItsLastPlanOutdated(t *testing.T) {
 	succeed(t, locksteptest.Run(t, p, o))
 	if r, _ := locksteptest.Run(t, p, o).Wait(); r.Status != "refused" || !strings.Contains(r.Reason, "the model was changed") {
 		t.Errorf("run again, the job has %s: %s", r.Status, r.Reason)
+	}
+}
+
+func TestOutdatedGetsThePlanThatAProgramWithTablesMade(t *testing.T) {
+	var failed atomic.Bool
+	p := once(func(_ context.Context, r *lockstep.Round) error {
+		if r.Number() == 2 && !failed.Swap(true) {
+			return lockstep.Fatal(errors.New("a passing fault"))
+		}
+		return nil
+	})
+	p.Plan = func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+		return &lockstep.Plan{Common: []byte("a setting"), Commit: saved.Round == 2}, nil
+	}
+	p.Outdated = func(_ context.Context, saved *lockstep.Saved) (string, error) {
+		if string(saved.Plan.Common) != "a setting" {
+			return "its setting was changed", nil
+		}
+		return "", nil
+	}
+	p, o := input.Declare(p, func([]byte) []string { return nil }), locksteptest.Options{Ranks: 1, Out: t.TempDir()}
+	_, _ = locksteptest.Run(t, p, o).Wait()
+	for range 2 { // It is resumed, and then reported.
+		if r, err := locksteptest.Run(t, p, o).Wait(); err != nil {
+			t.Fatal(r.Status, err)
+		}
 	}
 }
 
