@@ -10,8 +10,10 @@ A Python job was reported as finished after a change of `TZ`, or of a variable t
 
 **Rejected.** Names of a subclass of `str` could record how they are compared, but programs would see that type, as when they serialize it.
 
-**Cost.** A job is refused under another `TZ` even if it uses no local time.
+**A regression, narrowed.** Every job was then refused under another `TZ`. Now that counts only if a step may use local time: if the program's text has a name such as `localtime`, `now` or `timestamp`, or it runs a command, or imports a library other than pyarrow, pandas and numpy. C converts times without telling Python, so such a job is still refused even if it needs no zone.
 
-**Open.** A name that only a library spells, and finds in a copy or from C, is missed: `test_gap_a_variable_that_only_a_library_finds_in_a_copy_is_a_part_of_the_job`. [Comparing the whole copy](../what-steps-really-use.md#variables) would keep jobs from resuming in another shell.
+**A library's copy.** When a library's file goes through the whole environment, the names in capitals among that file's strings count as looked up. [Comparing the whole copy](../what-steps-really-use.md#variables) would keep jobs from resuming in another shell.
 
-**Test.** `test_a_variable_counts_though_the_program_does_not_spell_its_name`.
+**Open.** A name that a library reads from C, or spells in another file than makes the copy, is missed: `test_gap_a_variable_that_only_a_library_reads_from_c_is_a_part_of_the_job`. `getenv` makes no system call, so only a preloaded C library could see it, and Lockstep has no C.
+
+**Tests.** `test_a_variable_counts_though_the_program_does_not_spell_its_name`, `test_a_variable_that_only_a_library_finds_in_a_copy_is_a_part_of_the_job`, `test_a_job_that_uses_no_local_time_resumes_in_another_zone` and `test_the_zone_counts_if_a_library_may_use_it`.

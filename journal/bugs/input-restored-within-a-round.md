@@ -25,3 +25,5 @@ Failing the job at once was rejected, since it may have read nothing wrong. So w
 
 What is left has no trace that tells it from harmless work. S3 lists neither an object that came and went nor a deleted version. A directory's time does not say whether the file that came and went matched a glob. A directory above the input that gains an entry
 after it was put back looks like any busy directory, such as `/tmp`. `inotify` would see these on one machine, but not on NFS or across a takeover. The tests are in python/tests/test_identity.py.
+
+**Why a `chmod` must cost a round.** We compared a directory's inode, size, links and times, and the time of the one above, after a `chmod` and after a file came and went and the directory's time was put back, as a restore does. In both, only the change time differed. So sparing the first would commit what a step has read in the second.

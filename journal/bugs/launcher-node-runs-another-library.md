@@ -12,6 +12,6 @@ Under `--launcher`, a Python job committed rows of two versions of a library, an
 
 **Cost.** Repeating or resuming the command waits once in the scheduler's queue.
 
-**Left.** Only one node is asked. If the launcher passes on no output, as with `sbatch`, the submitter's machine answers in its place.
+**Left.** Only one node is asked. A launcher that passes on no output [needed a second fix](launcher-that-keeps-a-log-cannot-resume.md).
 
 **Test.** `test_a_job_fails_if_its_nodes_have_different_libraries` and `test_a_launcher_is_asked_whether_its_libraries_have_changed`.

@@ -8,8 +8,8 @@ An edit during round 1, of a module in a folder that the program computes, gave 
 
 **Fix.** Steps now record whether they could have generated Python code, by writing such a file or running a command. If no rank could have, a young file is a library like any other. The plan decides that, since one rank may write what another loads.
 
-**Rejected.** Going by the file's age when it was loaded would only get the round run again. The second attempt would find a young file, and forget it.
+**If steps do run commands,** a file is judged by its age when it was loaded. One that was older than the job then is a library, so its edit gets the round run again.
 
-**Open.** The edit is still missed if steps run a command or write Python files, or if the file is compiled code: `test_gap_an_edit_in_the_first_round_is_noticed_though_a_step_runs_a_command`. Python cannot see what a command writes.
+**Open.** A file that is younger than the job when it is first loaded, as in that second attempt, still passes for generated code. So it takes two edits to get an old or mixed answer: `test_gap_a_second_edit_is_noticed_though_a_step_runs_a_command`. Nothing in a file says whether a step's command or a person wrote it.
 
-**Test.** `test_a_module_that_is_edited_in_the_first_round_is_a_part_of_the_job`.
+**Tests.** `test_a_module_that_is_edited_in_the_first_round_is_a_part_of_the_job` and `test_an_edit_in_the_first_round_is_noticed_though_a_step_runs_a_command`.

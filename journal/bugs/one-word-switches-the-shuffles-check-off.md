@@ -6,6 +6,10 @@ One value that is no number to Arrow, such as `''`, switches off a shuffle's che
 
 **Cause.** [The check](shuffle-separates-keys-that-round-alike.md) takes a key with one failed cast, on any rank, for words that no engine would join with numbers.
 
-**Still open.** Judging a key by only those values that are numbers would catch all three. We weighed that and did not build it: a shuffle cannot know what is joined, so it would [refuse more right programs](shuffle-by-a-key-that-was-cast-is-refused.md), such as one that groups codes with a blank among them, and then their whole parts. Cast both keys to one type before the shuffles.
+**Fix.** Blanks, and the spellings that DuckDB casts and Arrow does not, no longer count as words.
 
-**Test.** `test_gap_keys_that_round_alike_beside_one_word_are_joined_or_refused`.
+**Cost.** Up to three more passes over a text key that begins with numbers. Codes with a blank among them are now [refused like those without](shuffle-by-a-key-that-was-cast-is-refused.md).
+
+**Still open.** A real word still switches the check off, though a query may filter it out before its join. Such a key looks like diagnosis codes with `'V70.0'` among them, which are never joined with numbers.
+
+**Tests.** `test_keys_that_round_alike_beside_a_blank_or_an_odd_spelling_are_refused`, and `test_gap_keys_that_round_alike_beside_one_word_are_joined_or_refused` for what is left.

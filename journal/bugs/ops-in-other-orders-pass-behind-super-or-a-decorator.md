@@ -8,8 +8,10 @@ Ranks that reduced with two objects' methods in different orders got wrong value
 
 **Fix.** It also reads the functions that a function is bound to, and the base classes' members where the code names `super`.
 
-**What is left.** A method that hands `self` to a function, as in `pick(self, a, b)` or `Base.best(self, a, b)`, is not followed. Counting all attributes then would refuse right programs again, and there was no time to try following the argument. An attribute that is named only to be logged still counts, now behind a decorator or `super()` too.
+**Helpers.** If the bytecode shows that a method hands `self` on, as in `pick(self, a, b)` or `Base.best(self, a, b)`, the functions that it names are read too, two calls deep. Counting all attributes instead would refuse right programs again.
 
-**Cost.** More code is read in each call, which was not timed.
+**What is left.** A setting that lies deeper, or has a computed name, is not seen. Such calls count as [equal collectives](sums-in-another-order-are-mixed-up.md). An attribute that is named only to be logged still counts.
 
-**Tests.** `test_ops_in_other_orders_fail_the_job_behind_a_decorator_or_super`, and `test_gap_ops_in_other_orders_fail_the_job_behind_a_function_that_is_given_self` for what is left.
+**Cost.** More code is read, once in a step. That was not timed.
+
+**Tests.** `test_ops_in_other_orders_fail_the_job_behind_a_decorator_or_super` and `test_ops_in_other_orders_fail_the_job_behind_a_function_that_is_given_self`.

@@ -23,3 +23,11 @@ Two workers that write 265 MB to a directory took 3.2 to 4.4 s, and 3.3 to 5.1 s
 
 **Tests.** `test_every_reader_and_the_next_job_read_files_that_were_written_with_other_columns`, `test_files_are_given_one_schema_with_their_labels_though_a_worker_dies_meanwhile`, and
 `test_files_of_different_types_are_committed_if_pyarrow_and_duckdb_get_every_value_back`, which now asks for one schema. Five exact mixes moved there from `test_a_mistake_fails_the_job_at_once`, which has values that would change in their place.
+
+**Uploading once.** We later looked for a way to spare uniform jobs the copy, and built none of these. In each, a worker holds its files until it knows that they need no rewrite.
+
+| Option | Why not |
+|---|---|
+| Upload the copies in the next round, if the plan asks | A death in between would lose a saved round |
+| Have the plan redo the last round with copies | A job with mixed types, or in which only one rank returns true, would run a round twice with no fault |
+| End every step with a reduction of the types | It looks best. But every round would pay for it, and in a program whose ranks disagree it could be paired with one of the program's own calls. It needs a channel of its own |

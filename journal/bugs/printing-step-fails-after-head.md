@@ -6,8 +6,12 @@ A Python step that printed failed its job with `BrokenPipeError` once the comman
 
 **How it showed.** `lockstep run p.py ... 2>&1 | head -1` failed. A program that does not print finishes.
 
-**Cause.** A step's process inherits the command's standard error, and writes to the closed pipe itself. [The fix for the command](closed-pipe-ends-the-command.md) did not cover that.
+**Cause.** Steps print to a pipe that the command copies to its own output. At the first error, that copy ended and closed the pipe.
 
-**Open.** No fix has been tried yet. The step could print through a pipe that the worker drains.
+**Fix.** The writer of the command's progress drops such errors.
 
-**Test.** [Its script](../../test/known/testdata/slow/printing-step-fails-after-head.py) is expected to fail. `make known` runs it.
+**A wrong guess.** We believed that a step inherits the command's descriptor, and first built a relay for that in the lab. The test still failed, since there was one already.
+
+**Cost.** None.
+
+**Test.** `test_a_step_and_its_tools_can_print_when_nobody_reads_that`.

@@ -12,4 +12,4 @@
 
 **Closed.** [A step is now a process](../a-python-step-is-a-process.md), whose parent adopts orphans and kills them after each step, also when the step has crashed or the worker was killed. `test_no_process_outlives_its_step` and `test_no_orphan_outlives_a_command_that_is_killed` hold it. One that has left the group still survives if that parent is itself killed first, from outside.
 
-**Test of what is left.** [detached-process-outlives-a-killed-parent.py](../../test/known/testdata/slow/detached-process-outlives-a-killed-parent.py) is expected to fail.
+**That too is closed.** Every step now carries [the mark that was made for Lambda](lambda-lets-a-steps-tool-outlive-it.md). A worker whose Python has died of a signal kills all processes that have it, which costs the start of one more Python. `test_no_process_outlives_a_step_whose_parent_is_killed` shows it.

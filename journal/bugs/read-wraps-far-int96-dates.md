@@ -24,3 +24,5 @@ passes INT96 through, so it now advises a filter, or DuckDB.
 **Tests.** `test_int96_is_read_in_a_unit_that_holds_it_and_the_same_at_every_rank`, `test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works`.
 
 **Test of what is left.** [read-fails-on-far-int96-beside-nanoseconds.py](../../test/known/testdata/read-fails-on-far-int96-beside-nanoseconds.py) is expected to fail.
+
+**Why no type holds both.** Arrow's timestamps have 64 bits, and 9999-12-31 in nanoseconds needs 68. So such a column cannot be given as timestamps, here or in `dataset()`.

@@ -8,6 +8,16 @@ A Python job gives an old or mixed answer with status 0 if its nodes' Pythons di
 
 **Cause.** Ranks do not report their version of Python. The record leaves out C libraries in `/lib` and `/usr/lib`, and sees a group only as an argument of `entry_points`.
 
-**Open.** No fix has been tried yet. Counting all entry points, or all of the system's libraries, would take a line each. But right jobs would then fail on nodes that differ in an unrelated tool or a security update.
+**Fix.** All three now go through the record, like any library.
 
-**Tests.** `test_gap_a_job_fails_if_its_nodes_have_different_pythons`, `test_gap_the_system_s_c_libraries_are_a_part_of_the_job` and `test_gap_a_new_plugin_makes_another_job_if_its_group_is_selected_later`.
+- Each rank reports `sys.version`.
+- `entry_points()` with no group counts every file that registers something other than a command. So nodes may still differ in their tools.
+- A library in `/usr/lib` counts unless it is on a list of the platform's: runtimes, compression, logins, the network and drivers. A path that is given to ctypes counts as it is spelt.
+
+**A wrong guess.** The test of the turned link still failed after that. The cache of hashes knew a file by its name and change time, and the two libraries came from one image. It now has the size too.
+
+**Cost.** A job fails on nodes that differ in their build of Python, or in a system's library that a step loads, such as BLAS.
+
+**Open.** The platform's libraries are left out on purpose, though a new `libm` can change a last digit. Counting them would fail jobs during every rolling security update. This has no test, since that would have to write to `/usr/lib`.
+
+**Tests.** `test_a_job_fails_if_its_nodes_have_different_pythons`, `test_the_system_s_c_libraries_are_a_part_of_the_job` and `test_a_new_plugin_makes_another_job_if_its_group_is_selected_later`.

@@ -13,3 +13,5 @@ A failed Python job was refused after a credential was renewed, or when a variab
 **Open.** A renewed credential with an unusual name is still refused, since nothing else tells it from a setting: `test_gap_a_job_resumes_with_a_new_credential_of_an_unusual_name`.
 
 **Tests.** `test_a_job_resumes_with_a_new_credential_or_in_a_new_session_of_grid_engine`, `test_a_string_is_no_variable_if_steps_cannot_have_read_one_unseen`.
+
+**Why that cannot be fixed.** One step reads `LAB_LOGIN` and sends it to a server. Another reads it and salts a hash. Lockstep sees the same look-up in both, and resuming the second with a new value would mix two answers.

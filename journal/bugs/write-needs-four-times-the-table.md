@@ -8,6 +8,10 @@ A Python step that wrote or sent a table of half of `r.memory` got its worker ki
 
 **Cause.** `r.write` builds the whole file in a buffer that grows by doubling, and the worker copies it as one message. `deliver` and `broadcast` also pass through the worker whole.
 
-**Open.** No fix has been tried yet.
+**Fix.** `r.write` builds its file in a mapping that grows without a copy, and gives each part back once the worker has taken it. `broadcast` and `deliver` pass large values in pieces of a sixteenth of `r.memory`, as `r.save` does.
 
-**Test.** [Its script](../../test/known/testdata/slow/write-needs-four-times-the-table.py) is expected to fail. `make known` runs it.
+**A wrong guess.** That was not enough for a table of integers. The check of whether pandas would round them cast each column twice, whole. It now takes a million values at a time.
+
+**Cost.** Each `deliver` makes one reduction more, by which the ranks agree on the number of pieces. That was not timed. A step that writes still needs room for its table and one copy of the file.
+
+**Test.** `test_a_step_can_write_or_send_half_of_its_memory`.

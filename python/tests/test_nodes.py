@@ -89,3 +89,14 @@ def test_a_job_fails_if_its_nodes_have_different_pythons():
 def test_a_variable_in_which_workers_differ_is_no_setting():
     put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['TASK']]})")
     assert answer("TASK=$$ exec", workers=2) == answer("TASK=$$ exec", workers=2)
+
+
+def test_a_finished_job_s_command_says_that_it_cannot_tell_while_no_node_answers():
+    put("home/program.py", "# lockstep-input:\ndef step(r): r.write({'v': [1]})")
+    launcher = "test ! -e down && exec"
+    answer(launcher)
+    put("down")
+    with pytest.raises(lockstep.Error, match="output is untouched, but this command cannot tell"):
+        answer(launcher)
+    os.remove("down")
+    assert answer(launcher) == [1]

@@ -248,7 +248,8 @@ def test_ops_in_other_orders_fail_the_job_behind_a_decorator_or_super(run, metho
     "member",
     [
         "__slots__ = ['column']",
-        "import functools; best = functools.cache(Base.best)",
+        "import functools; best = functools.singledispatchmethod(Base.best)",
+        "best = property(lambda self: lambda a, b: a if a[self.column] >= b[self.column] else b)",
         "column = property(lambda self: self.kept['by'], lambda self, by: setattr(self, 'kept', dict(by=by)))",
     ],
 )

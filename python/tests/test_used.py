@@ -365,3 +365,20 @@ def test_the_zone_counts_if_a_library_may_use_it(monkeypatch):
     monkeypatch.setenv("TZ", "XYZ-9")
     with pytest.raises(lockstep.Refused, match="variable TZ"):
         run()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="C does not tell what it looks up")
+def test_gap_a_variable_that_only_a_library_reads_from_c_is_a_part_of_the_job(monkeypatch):
+    put(f"{SITE}/rates.py", "import ctypes\nv = bool(ctypes.CDLL(None).getenv(b'DEPTH'))")
+    fail_in_round_two("# lockstep-input:\nimport rates", "rates.v")
+    monkeypatch.setenv("DEPTH", "2")
+    with pytest.raises(lockstep.Refused):
+        run()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the command may have generated the module")
+def test_gap_a_second_edit_is_noticed_though_a_step_runs_a_command():
+    answer_with_an_edit_in_round_one("os.system('true')")
+    put("xx/helper.py", "v = 333")
+    with pytest.raises(lockstep.Refused):
+        run()

@@ -186,7 +186,12 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan,
 	}
 	spareMemory(&c)
-	return c.Run(library.WithWorkers(ctx, launcher.Versions))
+	return c.Run(library.WithWorkers(ctx, func(ctx context.Context, q library.Question) []library.Versions {
+		// It gives up before the job does, which could not say what it was waiting for.
+		ctx, cancel := context.WithTimeout(ctx, config.WithDefaults().RoundTimeout/4*3)
+		defer cancel()
+		return launcher.Versions(ctx, q)
+	}))
 }
 
 // spareMemory has garbage collected sooner in a job of many files. What is known of those would otherwise take twice its size.

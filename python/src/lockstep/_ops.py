@@ -71,7 +71,8 @@ def binding(op: Any) -> str:
     return hashlib.blake2b(ascii(_plain(_by_name(op), DEEPEST_VALUE)).encode(), digest_size=8).hexdigest()
 
 
-def _plain(v: Any, depth: int) -> object:
+def _plain(v: Any, depth: int, user: object = None) -> object:
+    """Of an object, only the attributes count that `user`, the function that is bound to it, may read."""
     if isinstance(v, str | bytes):
         return v[:LONGEST]
     if isinstance(v, int):
@@ -89,7 +90,9 @@ def _plain(v: Any, depth: int) -> object:
         parts = _bound(v)
     elif callable(v) and not isinstance(v, type | BuiltinFunctionType):
         parts = _attributes(v.__self__, v.__func__) if isinstance(v, MethodType) else _attributes(v, type(v).__call__)
-    return [_plain(part, depth - 1) for part in list(itertools.islice(parts, MOST_PARTS if depth else 0))]
+    elif isinstance(user, FunctionType | functools.partial):
+        parts = _attributes(v, user)
+    return [_plain(part, depth - 1, v) for part in list(itertools.islice(parts, MOST_PARTS if depth else 0))]
 
 
 def _attributes(owner: object, method: object) -> list[Any]:
