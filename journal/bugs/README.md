@@ -58,7 +58,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [completion-fails-for-good](completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
 - [computed-hot-key-is-not-spread](computed-hot-key-is-not-spread.md): One worker got all rows of a heavy key if that key was an expression.
 - [constant-outgrows-the-kept-dtype](constant-outgrows-the-kept-dtype.md): `coalesce` could put a constant into a column whose noted type could not hold it, and pandas or pyarrow then could not read the output.
+- [constants-beside-a-duration-are-refused](constants-beside-a-duration-are-refused.md): A constant that came through a `CASE`, a union or a subquery was refused beside a duration, and so was `(ms / 1000)::BIGINT = s`.
 - [control-character-in-an-s3-key](control-character-in-an-s3-key.md): A job failed with "the object has changed" if an S3 key of its input had a control character.
+- [converted-duration-is-written-in-its-old-unit](converted-duration-is-written-in-its-old-unit.md): `ms // 1000` was written as a duration in milliseconds, so the next job converted it again, and `ms / s / 1000` was converted twice in one query.
 - [copy-of-a-file-doubles-rows](copy-of-a-file-doubles-rows.md): A copy such as `a (1).parquet` beside `a.parquet` was read as a part of the table, so each of its rows counted twice.
 - [copy-under-its-own-name-doubles-rows](copy-under-its-own-name-doubles-rows.md): A copy of a file was read as a part of the table if it lay in a folder under the same name, or had a prefix or an ending that no space set off.
 - [cores-that-are-no-number](cores-that-are-no-number.md): `--cores inf` hung the command.
@@ -66,6 +68,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [crawling-download-costs-a-healthy-worker](crawling-download-costs-a-healthy-worker.md): On links of 6 Mbit/s, a healthy worker's download could crawl for so long that the worker was replaced.
 - [credentials-that-cannot-be-renewed-for-a-moment](credentials-that-cannot-be-renewed-for-a-moment.md): A few seconds in which STS throttled failed a running job, or refused a new one with status 2.
 - [cut-replies-withdraw-saved-rounds](cut-replies-withdraw-saved-rounds.md): A reply that broke off was taken for a checkpoint that was cut short, and a saved round was withdrawn.
+- [damaged-claim-loses-saved-rounds](damaged-claim-loses-saved-rounds.md): If a stopped job's claim was lost, or a digit of its id changed, the same command began again without a word and deleted the sound log.
 - [damaged-decimal-scale](damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
 - [damaged-inventory-blocks-a-location](damaged-inventory-blocks-a-location.md): One damaged copy of an inventory failed a committed job, and every later command in its location.
 - [damaged-map-is-passed-on](damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
@@ -111,8 +114,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [dry-run-refuses-a-finished-job](dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
 - [dry-run-setting-passes-for-a-join](dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
 - [duckdb-array-with-null-is-damaged](duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
+- [duckdb-bignum-and-bit-become-inner-bytes](duckdb-bignum-and-bit-become-inner-bytes.md): A DuckDB relation's `BIGNUM` 10 came out as the bytes 80 00 01 0A, and a `BIT` likewise, where its own file has text.
 - [duckdb-enum-is-still-compared-as-text](duckdb-enum-is-still-compared-as-text.md): A query on a DuckDB relation orders an `ENUM` by its text, where DuckDB goes by the order of its values.
 - [duckdb-relation-loses-its-types](duckdb-relation-loses-its-types.md): A relation's UUID, JSON, GEOMETRY and TIMETZ columns got other types than its own file has, and the greatest UHUGEINT became -1.
+- [duckdb-variants-are-shredded-apart](duckdb-variants-are-shredded-apart.md): A DuckDB relation of over 122,880 rows was refused if its later variants had another shape than the first.
 - [duration-converted-by-hand-is-scaled-again](duration-converted-by-hand-is-scaled-again.md): `ms / 1000 = s` found no rows, because the quotient kept its unit and the other side was multiplied once more.
 - [early-launches-race-with-a-takeover](early-launches-race-with-a-takeover.md): The race detector failed a test of the coordinator, because signing a ticket copied the whole `Config` just as `Takeover` was cleared.
 - [early-resignation-shortens-an-outage](early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
@@ -146,6 +151,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fastparquet-misreads-the-default-output](fastparquet-misreads-the-default-output.md): fastparquet silently read wrong values from the default output.
 - [fault-runs-starve-each-other](fault-runs-starve-each-other.md): Nineteen scenarios that allow for no lack of CPU ran beside all the others, and could fail though no output was wrong.
 - [faults-race-with-each-other](faults-race-with-each-other.md): Faults on one event were injected in any order, and the last events of a killed process could use up a fault, which then hit nobody.
+- [file-cut-short-just-before-success](file-cut-short-just-before-success.md): A job ended with status 0 though one of its files had been emptied between its last listing and `_SUCCESS`.
 - [file-that-came-and-went-is-counted](file-that-came-and-went-is-counted.md): A Python step that expands its declared glob itself counted a file that was there for only a part of the round, with status 0.
 - [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
 - [file-lost-just-before-success](file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
@@ -156,6 +162,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [filter-that-is-not-utf8](filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
+- [finished-job-needs-its-scheduler](finished-job-needs-its-scheduler.md): When no node could be had, the command of a finished Python job under `--launcher` failed without saying that its output was there.
 - [finished-overwrite-destroys-a-restored-output](finished-overwrite-destroys-a-restored-output.md): A job that had finished with `--overwrite` replaced a restored output, without that flag.
 - [flipped-inventory-goes-unnoticed](flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
 - [first-log-entry-lost](first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
@@ -237,6 +244,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lateness-swallows-a-write-error](lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
 - [launcher-behind-timeout-hangs-the-command](launcher-behind-timeout-hangs-the-command.md): A launcher's command behind `timeout` got no signal when its job ended.
 - [launcher-node-runs-another-library](launcher-node-runs-another-library.md): Under `--launcher`, a Python job committed rows of two versions of a library, and its command reported the old answer after the nodes were upgraded.
+- [launcher-that-keeps-a-log-cannot-resume](launcher-that-keeps-a-log-cannot-resume.md): Behind a launcher that passes on no output, an unchanged Python job was refused if the submitter lacked the nodes' libraries, and a changed one got the old answer.
 - [launcher-warning-is-a-kill-for-memory](launcher-warning-is-a-kill-for-memory.md): Under `--launcher`, a warning with the words "memory limit" made any later death of that worker count as a kill for memory, and the third failed the job.
 - [leftover-keeps-the-old-memory](leftover-keeps-the-old-memory.md): A query that was resumed with less memory in a leftover round had its workers killed for their memory, in every rerun.
 - [legacy-date-misses-a-date-cast-from-text](legacy-date-misses-a-date-cast-from-text.md): `d = txt::DATE` lost rows before 1582 if Spark had written `d` in its legacy calendar.
@@ -312,19 +320,23 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [null-member-changes-the-unit](null-member-changes-the-unit.md): A nested column that was all NULL in one file could make another file's timestamps unreadable.
 - [null-member-sets-others-at-odds](null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
 - [old-legacy-timestamp-fails-a-query](old-legacy-timestamp-fails-a-query.md): `extract(year FROM ts)` failed on a timestamp before 1900 in Spark's legacy calendar, though 08eb69c1 had the right year.
+- [old-success-stands-over-a-new-output](old-success-stands-over-a-new-output.md): If a gateway answered the removal of `_SUCCESS` without passing it on, `--overwrite` swapped the files under the old one.
 - [old-zoned-partition-of-polars-is-refused](old-zoned-partition-of-polars-is-refused.md): A table partitioned by a timestamp from when its zone's offset had seconds was refused, because the path has that offset in minutes.
 - [older-table-libraries-raise-bare-errors](older-table-libraries-raise-bare-errors.md): With an older deltalake or pyiceberg, a call raised `KeyError` or `ImportError`, or ran its whole job and then failed to commit.
 - [omitzero-loses-an-empty-slice-or-map](omitzero-loses-an-empty-slice-or-map.md): An empty slice or map that was tagged `omitzero` arrived as nil if another field of its struct needed special care.
+- [one-bad-claim-costs-saved-rounds](one-bad-claim-costs-saved-rounds.md): A job whose claim had lost one bit was refused by its own command, and a finished one whose claim was gone was said not to be there.
 - [one-bad-log-entry-costs-saved-rounds](one-bad-log-entry-costs-saved-rounds.md): If the store lost or damaged one object of a job's log, a saved round was run again without a word, or the job could never resume.
 - [one-word-switches-the-shuffles-check-off](one-word-switches-the-shuffles-check-off.md): One value that is no number to Arrow, such as `''`, switches off a shuffle's check for keys that round alike, so DuckDB's join can lack rows.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [op-of-an-object-with-own-state-is-refused](op-of-an-object-with-own-state-is-refused.md): A right Python program failed if it reduced with a method of an object, and an attribute that the method never used went round the ranks.
 - [opposite_directions](opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
+- [ops-of-slots-or-a-dict-mix-their-values](ops-of-slots-or-a-dict-mix-their-values.md): Ranks that reduced with two objects' methods in different orders got wrong values if the setting was in a slot, a tuple's field or a dict, or the method was wrapped by `functools`.
 - [other-outages-are-still-a-round-that-is-too-long](other-outages-are-still-a-round-that-is-too-long.md): A job fails after four lifetimes, long before its timeout, if its workers cannot reach the store or one rank's keep dying.
 - [ops-in-other-orders-pass-behind-super-or-a-decorator](ops-in-other-orders-pass-behind-super-or-a-decorator.md): Ranks that reduced with two objects' methods in different orders got wrong values if the method had a decorator or called `super()`.
 - [out-not-utf8](out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
 - [outage-is-taken-for-a-round-that-is-too-long](outage-is-taken-for-a-round-that-is-too-long.md): If the rendezvous or all routes were out for four of the workers' lives, the job failed and asked for a longer lifetime, long before its round timeout.
 - [outage-says-that-a-delta-table-is-none](outage-says-that-a-delta-table-is-none.md): A short outage of S3 made a call with a Delta table's URL raise `Refused`, so that a scheduler did not try again.
+- [outdated-gets-a-wrapped-plan](outdated-gets-a-wrapped-plan.md): Under `input.Declare`, a Go program's `Outdated` got other bytes in `Common` and `Shares` than its `Plan` had returned, so it refused its own job.
 - [outer-join-of-pandas-intervals](outer-join-of-pandas-intervals.md): After an outer join, pandas read invented intervals in the rows that had no partner.
 - [output-dated-ahead-cannot-be-overwritten](output-dated-ahead-cannot-be-overwritten.md): `--overwrite` took an output with a date in the future for the work of a later command, and was refused until that date.
 - [output-files-with-different-schemas](output-files-with-different-schemas.md): A Python program committed files that readers then rounded or dropped columns of.
@@ -335,6 +347,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overlapping-refusals-cost-a-job-its-rounds](overlapping-refusals-cost-a-job-its-rounds.md): Two commands with `--overwrite` that were both refused, and overlapped, cost an unfinished job its saved rounds.
 - [overwrite-before-checking-staged](overwrite-before-checking-staged.md): `--overwrite` removed the earlier output before it found that one of its own files was damaged.
 - [overwrite-deletes-through-a-planted-link](overwrite-deletes-through-a-planted-link.md): `--overwrite` deleted files outside its location, through a link that someone had planted there.
+- [overwrite-destroys-half-of-a-protected-output](overwrite-destroys-half-of-a-protected-output.md): `--overwrite` removed `_SUCCESS` and some partitions before it met a folder that it could not write to, and left neither output.
 - [overwrite-drops-saved-rounds](overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
 - [overwrite-from-own-files-drops-an-append](overwrite-from-own-files-drops-an-append.md): A job that read a list of a table's files and then overwrote the table removed the rows that another writer had committed meanwhile.
 - [overwrite-needs-permission-to-abort](overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
@@ -439,6 +452,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [resume-refused-after-a-rollback](resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
 - [resume-with-less-memory-dies-of-its-saved-build](resume-with-less-memory-dies-of-its-saved-build.md): A join that was begun with 4 GiB and is resumed with 256 MiB has its workers killed, though a new job of 256 MiB succeeds.
 - [resume-with-less-memory](resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
+- [resumed-copy-of-links-commits-links](resumed-copy-of-links-commits-links.md): A job that was resumed in a copy made by `cp -rs` published symbolic links to the original's staged files, which later went.
 - [rewrite-needs-three-times-the-output](rewrite-needs-three-times-the-output.md): While a Python job's files were rewritten, its location held three times the output, where the documents asked for twice.
 - [rewrite-of-an-output-kills-workers](rewrite-of-an-output-kills-workers.md): A file of categories that had to become plain text was converted all at once, which killed three workers for their memory and failed the job.
 - [rewrite-of-an-output-outlasts-a-life](rewrite-of-an-output-outlasts-a-life.md): The files of all of a Python job's rounds were rewritten in a single round, so a long job failed after its last step and could not be resumed.
@@ -489,6 +503,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [some-of-pythons-surroundings-are-not-compared](some-of-pythons-surroundings-are-not-compared.md): A Python job gives an old or mixed answer with status 0 if its nodes' Pythons differ, a system's C library changes, or a plugin is added that it finds by `entry_points()` with no group.
 - [sort-after-a-growing-join-kills-workers](sort-after-a-growing-join-kills-workers.md): A sort drew nearly every row into its sample when the join below it was badly underestimated, and that killed small workers.
 - [sort-cannot-divide-a-rare-key-of-wide-rows](sort-cannot-divide-a-rare-key-of-wide-rows.md): A spilling sort failed on a key that had few rows but many bytes.
+- [sorted-arrow-table-gets-other-keys](sorted-arrow-table-gets-other-keys.md): A pyarrow table whose named range index was only in pandas' metadata got a column made up from that range, even after its rows had been sorted.
 - [sorted-by-day-loses-its-order](sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
 - [sorted-partitioned-query-fails-for-its-files](sorted-partitioned-query-fails-for-its-files.md): A sorted query with thousands of partition values failed for too many small files.
 - [source-not-found-after-a-plain-build](source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
@@ -530,6 +545,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [stored-timestamp-wins-over-its-path](stored-timestamp-wins-over-its-path.md): A file under `ts=2024-06-01` that stored `ts` as 2020 gave 2020, where DuckDB gives the path's value and a date would have been refused.
 - [storm-outlasts-the-round-timeout](storm-outlasts-the-round-timeout.md): Six replacements that died before their hello failed a job, though a rank may lose ten workers.
 - [stray-file-fails-an-overwrite-too-late](stray-file-fails-an-overwrite-too-late.md): `--overwrite` removed the earlier output, and then failed for a file that it could have seen before.
+- [string-of-a-delta-table-is-compared-as-an-enum](string-of-a-delta-table-is-compared-as-an-enum.md): A string column of a Delta or Iceberg table was compared in the order of the categories that its first writer had left in the files.
 - [stuck-command-ignores-ctrl-c](stuck-command-ignores-ctrl-c.md): Ctrl-C did not end a command whose lab or terminal was stuck.
 - [submitter-deadlocks-in-a-takeover](submitter-deadlocks-in-a-takeover.md): The command hung for good, deaf to Ctrl-C, if many events came while it started a coordinator.
 - [success-alone-in-an-emptied-location](success-alone-in-an-emptied-location.md): `_SUCCESS` can appear alone in an S3 location that has just been emptied.
