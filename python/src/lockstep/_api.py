@@ -8,6 +8,7 @@ import os
 import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Union, get_args
 
@@ -30,8 +31,8 @@ Keys: TypeAlias = str | Sequence[str] | Mapping[str, str]
 Out: TypeAlias = Union[Location, "deltalake.DeltaTable", "pyiceberg.table.Table"]
 Mode: TypeAlias = Literal["append", "overwrite", "replace-partitions"]
 Flag: TypeAlias = Location | float | Sequence[str] | None
-# Is told of each input, and of what the command is given for it.
-Observer: TypeAlias = Callable[[Table, str], None]
+# Is given each input, and a function that lists it. Returns what that does, which is the command's argument.
+Observer: TypeAlias = Callable[[Table, Callable[[], str]], str]
 
 EXIT_REFUSED = 2
 
@@ -181,8 +182,8 @@ def _repeatable(arguments: Collection[Any]) -> list[Any]:
     return [read.get(id(one)) or one for one in arguments]  # One that was used up is refused for that.
 
 
-def _ignore(table: Table, argument: str) -> None:
-    pass
+def _ignore(table: Table, argument: Callable[[], str]) -> str:
+    return argument()
 
 
 def _deliver(
@@ -307,8 +308,7 @@ def _run(
         stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]))
         inputs: dict[str, str] = {}
         for side, table in ("left", left), ("right", right):
-            inputs[side] = _tables.argument(stage.take(table), Path(scratch, side))
-            observe(table, inputs[side])
+            inputs[side] = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, side)))
         outcome = _command.run([verb, *_spell_all({**inputs, "on": keys, **flags}), *stage.arguments()], progress, given)
     _tables.check_none_was_hidden(inputs.values(), outcome.reason)
     return outcome
@@ -326,8 +326,7 @@ def _run_sql(
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")
-            inputs.append(_tables.argument(stage.take(table), Path(scratch, str(number))))
-            observe(table, inputs[-1])
+            inputs.append(observe(table, partial(_tables.argument, stage.take(table), Path(scratch, str(number)))))
             arguments.append(f"--table={name}={inputs[-1]}")
         outcome = _command.run(["sql", *arguments, *stage.arguments()], progress, given)
     _tables.check_none_was_hidden(inputs, outcome.reason)

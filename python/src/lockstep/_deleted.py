@@ -27,6 +27,11 @@ def at(positions: Iterable[pa.ChunkedArray], rows: int, url: str) -> str:
     return _field(bytes(bitmap))
 
 
+def bits(field: str) -> int:
+    """Returns a field's rows, with the first in the lowest bit."""
+    return int.from_bytes(zlib.decompress(base64.b64decode(field.removeprefix("#deleted="))), "little")
+
+
 def _field(bitmap: bytes) -> str:
     packer = zlib.compressobj(strategy=zlib.Z_RLE)  # Looking for other repeats takes far longer, and finds few.
     return "#deleted=" + base64.b64encode(packer.compress(bitmap.rstrip(b"\0")) + packer.flush()).decode()

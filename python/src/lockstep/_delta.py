@@ -84,6 +84,27 @@ def _server_options(url: str) -> dict[str, str]:
 
 
 def lines(table: DeltaTable) -> list[str]:
+    """Another thread may update the object meanwhile, and then its first version is loaded again."""
+    version = table.version()
+    try:
+        listed = _lines(table)
+        if table.version() == version:
+            return listed
+    except Exception:  # The parts of two versions need not fit each other.
+        if table.version() == version:
+            raise
+    return _lines(reload(table, version))
+
+
+def reload(table: DeltaTable, version: int | None = None) -> DeltaTable:
+    """Returns another object for a table, by default at its latest version."""
+    try:
+        return DeltaTable(table.table_uri, version, table._storage_options)
+    except (OSError, DeltaError) as error:
+        raise unreadable(f"cannot load the Delta table {table.table_uri}", error) from error
+
+
+def _lines(table: DeltaTable) -> list[str]:
     root = _urls.url(unquote(table.table_uri))
     name = f"the Delta table {root}"
     _check_protocol(table, name)
@@ -102,7 +123,7 @@ def lines(table: DeltaTable) -> list[str]:
         _releases.require("deltalake", "1.2.0", "reading a Delta table with partitions")
     values = {column: _partition_values(actions["partition"], column) for column in metadata.partition_columns if urls}
     files = ((url, {column: of_all[i] for column, of_all in values.items()}) for i, url in enumerate(urls))
-    return _schema.lines(columns, files, _deletion_vectors(table, name, actions, set(urls)))
+    return _schema.lines(columns, files, deletion_vectors(table, name, actions, set(urls)))
 
 
 def file_url(root: str, logged: str) -> str:
@@ -146,7 +167,7 @@ def _check_protocol(table: DeltaTable, name: str) -> None:
         raise Refused(f"{name} needs a reader of version {protocol.min_reader_version} with the features {unknown}")
 
 
-def _deletion_vectors(table: DeltaTable, name: str, actions: Table, urls: set[str]) -> dict[str, str]:
+def deletion_vectors(table: DeltaTable, name: str, actions: Table, urls: set[str]) -> dict[str, str]:
     """Returns the deleted rows by URL."""
     # An older deltalake does not say which files have one, so any may.
     if "deletion_vector" in actions.column_names:

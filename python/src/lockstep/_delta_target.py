@@ -7,7 +7,7 @@ import os
 import re
 import time
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
 from typing import Any
@@ -20,9 +20,9 @@ from deltalake.exceptions import CommitFailedError, DeltaError
 from deltalake.fs import DeltaStorageHandler
 from deltalake.transaction import AddAction, RemoveAction
 
-from lockstep import _delta, _releases, _storage, _urls
+from lockstep import _deleted, _delta, _releases, _storage, _urls
 from lockstep._api import Mode
-from lockstep._errors import Error, Refused, raise_if_outage
+from lockstep._errors import Error, Refused
 from lockstep._named import canonical
 from lockstep._reading import Reading
 from lockstep._target import ORIGIN, Conflict, Partition, Shape
@@ -87,12 +87,17 @@ class DeltaTarget:
 
     def version_read(self, table: object) -> int | None:
         if isinstance(table, DeltaTable):
+            is_here = canonical(table.table_uri).rstrip("/") == canonical(self._table.table_uri).rstrip("/")
             if table.metadata().id == self._table.metadata().id:
-                return table.version()
+                return table.version() if is_here or self._shares_the_log(table) else None
             # A directory has one log, so another table in it has been replaced by this one.
-            return -1 if canonical(table.table_uri).rstrip("/") == canonical(self._table.table_uri).rstrip("/") else None
+            return -1 if is_here else None
         is_ours = isinstance(table, str | os.PathLike) and canonical(os.fspath(table)) == canonical(self.root)
         return self.version() if is_ours else None
+
+    def _shares_the_log(self, table: DeltaTable) -> bool:
+        """A copy has the table's id, as another mount of it does. But only the mount keeps up with the table's commits."""
+        return self.version() <= _delta.reload(table).version() <= _delta.reload(self._table).version()
 
     def log(self) -> str:
         return f"{self.root}/_delta_log"
@@ -131,9 +136,8 @@ class DeltaTarget:
     def _at(self, version: int) -> DeltaTable | None:
         """Returns None for a version that has been cleared from the log."""
         try:
-            return DeltaTable(self._table.table_uri, version, self._table._storage_options)
-        except (OSError, DeltaError) as error:
-            raise_if_outage(f"cannot load version {version} of {self.name}", error)
+            return _delta.reload(self._table, version)
+        except Refused:
             return None
 
     def _files_at(self, version: int) -> list[str] | None:
@@ -296,6 +300,13 @@ class DeltaTarget:
 
     def files(self) -> list[str]:
         return list(map(self._url, _paths(self._table)))
+
+    def deleted_rows(self, urls: Iterable[str]) -> dict[str, int]:
+        wanted, live = set(urls), {self._url(file["path"]): file for file in self._live()}
+        if not any(live[url].get("deletion_vector", True) for url in wanted):  # An older deltalake does not say.
+            return {}
+        fields = _delta.deletion_vectors(self._table, self.name, pa.table(self._table.get_add_actions()), set(live))
+        return {url: rows for url in wanted & fields.keys() if (rows := _deleted.bits(fields[url]))}
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
         # deltalake's own refuses a table that allows deletion vectors, and cannot be the next job's input.

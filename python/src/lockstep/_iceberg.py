@@ -1,12 +1,16 @@
 """The live files of an Iceberg table's current snapshot."""
 
+import copy
 import zlib
+from collections import defaultdict
 from collections.abc import Sequence
 from datetime import date, datetime, time
 from decimal import Decimal
+from functools import partial
 from uuid import UUID
 
 import pyarrow as pa
+from pyiceberg.exceptions import RESTError
 from pyiceberg.io.pyarrow import _read_deletes
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent
 from pyiceberg.partitioning import PartitionSpec
@@ -32,16 +36,18 @@ TYPES = {name: name for name in ("boolean", "float", "double", "string", "binary
     "timestamptz_ns": "timestamp_ns",
 }
 COMPACT = "compact it with rewrite_data_files"
+ANY_ROW = -1  # It has every bit.
 
 
 def lines(table: Table) -> list[str]:
+    table = copy.copy(table)  # Another thread may refresh the caller's.
     name = "the Iceberg table " + ".".join(table.name())
     try:
         tasks = _tasks(table)
     except (ValueError, NotImplementedError) as error:
         advice = f": {COMPACT}" if "equality deletes" in str(error) else ""
         raise Refused(f"the files of {name} cannot be listed: {error}{advice}") from error
-    except OSError as error:
+    except (OSError, RESTError) as error:
         raise unreadable(f"the files of {name} cannot be listed", error) from error
     for task in tasks:
         if task.file.file_format != FileFormat.PARQUET:
@@ -65,8 +71,10 @@ def lines(table: Table) -> list[str]:
 
 def _tasks(table: Table) -> list[FileScanTask]:
     """pyiceberg finds a file's deletes by its partition, and so none if that is NaN. Then they are found by its spelling."""
-    tasks, snapshot = list(table.scan().plan_files()), table.current_snapshot()
-    if snapshot is None or not any("nan" in _spelled(task.file) for task in tasks):
+    if (snapshot := table.current_snapshot()) is None:
+        return []
+    tasks = list(table.scan(snapshot_id=snapshot.snapshot_id).plan_files())  # A catalog that plans would take its newest.
+    if not any("nan" in _spelled(task.file) for task in tasks):
         return tasks
     if all(manifest.content == ManifestContent.DATA for manifest in snapshot.manifests(table.io)):
         return tasks
@@ -152,16 +160,7 @@ def _position_deletes(table: Table, name: str, tasks: list[FileScanTask]) -> dic
             if deletes.content != DataFileContent.POSITION_DELETES:
                 raise Refused(f"{name} has equality deletes: {COMPACT}")
             applies_to.setdefault(deletes, {})[task.file.file_path] = task.file
-
-    def read(deletes: DataFile) -> dict[str, pa.ChunkedArray]:
-        try:
-            if deletes.file_format == FileFormat.PUFFIN:
-                with table.io.new_input(deletes.file_path).open() as file:
-                    _check_vectors(file.read())
-            return _read_deletes(table.io, deletes)
-        except (OSError, ValueError, LookupError) as error:
-            raise unreadable(f"cannot read the delete file {deletes.file_path} of {name}", error) from error
-
+    read = partial(_positions, table, name)
     positions: dict[DataFile, list[pa.ChunkedArray]] = {}
     for files, found in zip(applies_to.values(), ExecutorFactory.get_or_create().map(read, applies_to), strict=True):
         for path in found.keys() & files.keys():
@@ -169,3 +168,39 @@ def _position_deletes(table: Table, name: str, tasks: list[FileScanTask]) -> dic
     return {
         _schema.url(file.file_path): _deleted.at(lists, file.record_count, file.file_path) for file, lists in positions.items()
     }
+
+
+def _positions(table: Table, name: str, deletes: DataFile) -> dict[str, pa.ChunkedArray]:
+    try:
+        if deletes.file_format == FileFormat.PUFFIN:
+            with table.io.new_input(deletes.file_path).open() as file:
+                _check_vectors(file.read())
+        return _read_deletes(table.io, deletes)
+    except (OSError, ValueError, LookupError) as error:
+        raise unreadable(f"cannot read the delete file {deletes.file_path} of {name}", error) from error
+
+
+def deleted_rows(table: Table, name: str, urls: set[str]) -> dict[str, int]:
+    """Is `Target.deleted_rows`. It makes no scan, since an equality delete anywhere in the table would fail that."""
+    manifests = snapshot.manifests(table.io) if (snapshot := table.current_snapshot()) else []
+    if all(manifest.content == ManifestContent.DATA for manifest in manifests):
+        return {}
+    entries = [(one.sequence_number or 0, one.data_file) for each in manifests for one in each.fetch_manifest_entry(table.io)]
+    # By partition, with all of them under the empty one, since deletes that have no partition are for the whole table.
+    wanted: dict[tuple[str, ...], dict[str, tuple[int, DataFile]]] = {}
+    for number, file in sorted(entries, key=lambda entry: entry[0]):
+        if _schema.url(file.file_path) in urls:
+            for partition in (), tuple(_spelled(file)):
+                wanted.setdefault(partition, {})[file.file_path] = number, file
+    rows: defaultdict[str, int] = defaultdict(int)
+    for number, deletes in entries:
+        files = wanted.get(() if table.specs()[deletes.spec_id].is_unpartitioned() else tuple(_spelled(deletes)))
+        if not files or number < next(iter(files.values()))[0]:  # It is older than the oldest.
+            continue
+        if deletes.content == DataFileContent.EQUALITY_DELETES:
+            rows.update({path: ANY_ROW for path, (added, _) in files.items() if added < number})
+        elif deletes.content == DataFileContent.POSITION_DELETES:
+            for path, positions in _positions(table, name, deletes).items():
+                if path in files and files[path][0] <= number:
+                    rows[path] |= _deleted.bits(_deleted.at([positions], files[path][1].record_count, path))
+    return {_schema.url(path): bits for path, bits in rows.items() if bits}

@@ -3,7 +3,7 @@
 import copy
 import json
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, cast
 
 import pyarrow as pa
@@ -22,7 +22,7 @@ from pyiceberg.transforms import VoidTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedField, StructType
 
-from lockstep import _releases, _storage, _urls
+from lockstep import _iceberg, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Refused
 from lockstep._reading import Reading
@@ -223,6 +223,9 @@ class IcebergTarget:
 
     def files(self) -> list[str]:
         return [_url(file.file_path) for file in self._live()]
+
+    def deleted_rows(self, urls: Iterable[str]) -> dict[str, int]:
+        return _iceberg.deleted_rows(self._table, self.name, set(urls))
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
         paths, filesystem = [_storage.split(url)[1] for url in urls], _storage.locate(self.root)[0]

@@ -7,7 +7,7 @@ from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from lockstep import _urls
+from lockstep import _deleted, _urls
 
 WILDCARD = re.compile(r"[*?[{]")
 # An escaped character, a class, a ** that is a whole step, or any other character.
@@ -20,8 +20,9 @@ class Named:
     def __init__(self, argument: str) -> None:
         self.name = canonical(argument)
         self.is_list = argument.startswith("@")
-        given = _listed(argument[1:]) if self.is_list else [argument]
-        given = [name for name in given if "/_lockstep/" not in name]  # That was in memory.
+        lines = _listed(argument[1:]) if self.is_list else [[argument]]
+        self._deleted = {canonical(name): fields[-1] for name, *fields in lines if fields and fields[-1].startswith("#deleted=")}
+        given = [name for name, *_ in lines if "/_lockstep/" not in name]  # That was in memory.
         self._globs = [_split(name, found.start()) for name in given if (found := WILDCARD.search(name))]
         #: Each name as that of a file or a directory, and where the links lead that it takes in.
         self.paths = {canonical(path) for name in given for path in (name, *_links_in(name))}
@@ -34,6 +35,10 @@ class Named:
                 named.update(file for file in below if expression.fullmatch(file, len(root) + 1))
         return named
 
+    def left_out(self, file: str) -> int:
+        """Returns a bit for each row of a canonical file that its line marks as deleted."""
+        return _deleted.bits(self._deleted[file]) if file in self._deleted else 0
+
 
 def canonical(name: str) -> str:
     """Returns the same for every name of a file."""
@@ -41,11 +46,12 @@ def canonical(name: str) -> str:
     return re.sub("^s3a:", "s3:", url) if "://" in url else os.path.realpath(url)
 
 
-def _listed(list_file: str) -> list[str]:
+def _listed(list_file: str) -> list[list[str]]:
+    """Returns the fields of each line, of which the first is a name."""
     if not os.path.isfile(list_file):  # The command refuses it.
         return []
     lines = os.fsdecode(Path(list_file).read_bytes()).removeprefix("\ufeff").split("\n")
-    return [name for line in lines if (name := line.partition("\t")[0].strip())]
+    return [fields for line in lines if (fields := [field.strip() for field in line.split("\t")])[0]]
 
 
 def _links_in(name: str) -> Iterator[str]:

@@ -2,6 +2,7 @@
 
 A list of files names no version, and a table's history may be cleared or rolled back, so nothing tells a list's age.
 It counts as the present version only if all of its files are live, and the inputs have all those that the commit removes.
+It must also leave out the rows that the table has deleted from live files.
 If it has only a part of another input's, it may be an older list of the same, unless it has what the last commit added.
 A path with a file that has left the table may be the table's source. It replaces only what jobs have made from that source,
 or from the very same inputs while the file was live. Any other job has changed the table.
@@ -41,18 +42,20 @@ class Reading:
         self._source = ""  # for `origin`
         self._canonical = lru_cache(maxsize=None)(canonical)
 
-    def note(self, table: object, argument: str) -> None:
-        """Takes an input, and what the command is given for it."""
+    def note(self, table: object, list_it: Callable[[], str]) -> str:
+        """Lists an input, and returns what the command is given for it."""
         self._first_version = self._target.version()
-        if (version := self._target.version_read(table)) is not None:
-            self._versions.add(version)
+        version, argument = self._target.version_read(table), list_it()
+        if version is not None:
+            self._versions |= {version, self._target.version_read(table)}  # Another thread may have moved it either way.
             self._has_table = True
-            return
+            return argument
         self._others.append(named := Named(argument))
         if not _tables._is(table, "deltalake", "DeltaTable") and not _tables._is(table, "pyiceberg.table", "Table"):
             self._plain.append(named)
         if named.among(self._first_files):
             self._versions.add(self._first_version)
+        return argument
 
     def check(self, replaced: Callable[[], Iterable[str]]) -> None:
         """Raises if removing these files from the target's present version could undo a commit that the job has not seen."""
@@ -71,6 +74,10 @@ class Reading:
         self._source = SOURCE if gone else inputs if imported else ""
         if not read and not gone:
             return
+        if revived := self._revived(set().union(*read)):
+            raise Failed(
+                f"the job read rows of {min(revived)} that {name} has deleted: give the table itself in place of its files"
+            )
         removed = set(map(self._canonical, replaced()))
         unread = set() if self._has_table else removed.difference(*read)
         origins = set(self._target.origins()) if gone else set()
@@ -96,6 +103,12 @@ class Reading:
                 if not newest or newest - files:
                     return missed
         return set()
+
+    def _revived(self, read: set[str]) -> set[str]:
+        """Returns those of the files that an input has with rows that the table has deleted."""
+        urls = [url for url in self._target.files() if self._canonical(url) in read]
+        deleted = {self._canonical(url): rows for url, rows in self._target.deleted_rows(urls).items()}
+        return {file for named in self._others for file in named.among(sorted(deleted)) if deleted[file] & ~named.left_out(file)}
 
     def _own_files(self, named: Named) -> set[str]:
         """Returns the files that it names one by one, and that are or may have been the table's."""

@@ -118,6 +118,9 @@ class Target(Protocol):
 
     def files(self) -> list[str]: ...
 
+    def deleted_rows(self, urls: Iterable[str]) -> dict[str, int]:
+        """Returns those of some live files that have deleted rows, each with a bit for every row that may be one."""
+
     def newest_files(self) -> Iterable[str]:
         """Returns those that its last commit added, or more."""
 
@@ -157,15 +160,16 @@ class Write:
         self._prefix = _prefix(target, f"{target.identity}\n{name}")
         self._old_prefix = _prefix(target, name)  # Release 08eb69c1 put the txn's files there.
 
-    def note_input(self, table: object, argument: str) -> None:
-        if self._mode != "append":
-            self._reading.note(table, argument)
+    def note_input(self, table: object, argument: Callable[[], str]) -> str:
+        return argument() if self._mode == "append" else self._reading.note(table, argument)
 
     def files(self, rows: int) -> list[str]:
         """Returns all the files of the commit, which had so many rows, or raises."""
         files = self._live_files()
         if sum(_storage.read_each(files, "the footer", lambda _, file: file.metadata.num_rows, "ns")) != rows:
             raise Error(f"later commits to {self.target.name} have rewritten or removed files of this one: read the table itself")
+        if self.target.deleted_rows(files):
+            raise Error(f"later commits to {self.target.name} have deleted rows of this one: read the table itself")
         return files
 
     def _live_files(self) -> list[str]:
