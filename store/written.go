@@ -60,6 +60,24 @@ func MovedAt(s Store, key string) time.Time {
 	return time.Unix(0, ChangeTime(info))
 }
 
+// EntriesChangedAt returns when a directory last gained or lost an entry. In a bucket it is zero.
+func EntriesChangedAt(s Store) time.Time {
+	info, err := os.Stat(s.URL(""))
+	if err != nil || !IsDirectory(s) {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// BornBefore reports whether a file or folder is known to have been made before t. No bucket tells, nor does every file system.
+func BornBefore(s Store, key string, t time.Time) bool {
+	if !IsDirectory(s) {
+		return false
+	}
+	born := birthTime(s.URL(key))
+	return born.Unix() > 0 && born.Before(t)
+}
+
 // DirectoryID returns what tells a local directory from another that takes its place. It is "0" if none is there, as for a bucket.
 func DirectoryID(url string) string {
 	var stat syscall.Stat_t

@@ -305,7 +305,7 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 			// Whoever this command started before was never in charge. Launches read Config, so it must not change after the first.
 			c.Config.Takeover = false
 		}
-		if found.Log.Leader == nil {
+		if found.Log.Leader == nil && !config.hostsShareOut() { // Those hosts look for the log.
 			launch(found.Job)
 		}
 		if err := c.takeOver(ctx, found, submission); !errors.Is(err, store.ErrExists) {
@@ -358,8 +358,12 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 		at := log.Wall(e.At) + e.Takeover.Uncounted
 		e.Incidents = []report.Incident{{At: at.Seconds(), Kind: report.Takeover, Round: log.Attempt.Round, Rank: event.NoRank}}
 	}
+	var unsaved location.Unsaved
 	if e.Takeover.Resumed && log.Leader != nil {
 		e.Usage = usageSoFar(ctx, found)
+		if unsaved, err = found.ListUnsaved(ctx); err != nil {
+			return err
+		}
 	}
 	if err := log.Mend(ctx, found.Store); err != nil {
 		return fmt.Errorf("writing the job's log: %w", err)
@@ -367,6 +371,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 	if err := joblog.Write(ctx, found.Store, e); err != nil {
 		return fmt.Errorf("writing the job's log: %w", err)
 	}
+	_ = unsaved.Remove(ctx) // What stays only takes room.
 	return log.Apply(e)
 }
 

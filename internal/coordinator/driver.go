@@ -350,7 +350,7 @@ func (c *Coordinator) launch(ctx context.Context, ticket control.Ticket) error {
 	if err != nil {
 		return err
 	}
-	return c.Launch(ctx, ticket.Rank, payload)
+	return c.Launch(c.Config.onHostsWithOut(ctx, ticket.Job), ticket.Rank, payload)
 }
 
 // append writes an entry after a pause.

@@ -49,9 +49,17 @@ func StateKey(job wire.Job, run wire.Run, writer wire.Peer, attempt wire.Attempt
 const PutSuffix = "-put"
 
 // PutIn returns the attempt in which a job has put such an object. For any other key it is zero.
-func PutIn(job wire.Job, key string) (a wire.Attempt) {
+func PutIn(job wire.Job, key string) wire.Attempt {
+	if !strings.HasSuffix(key, PutSuffix) {
+		return wire.Attempt{}
+	}
+	return WrittenIn(job, key)
+}
+
+// WrittenIn returns the attempt in one of a job's StateKeys. For any other key it is zero.
+func WrittenIn(job wire.Job, key string) (a wire.Attempt) {
 	var rank wire.Rank
-	if _, err := fmt.Sscanf(key, StatePrefix(job)+"%d/%d.%d-", &rank, &a.Round, &a.Number); err != nil || !strings.HasSuffix(key, PutSuffix) {
+	if _, err := fmt.Sscanf(key, StatePrefix(job)+"%d/%d.%d-", &rank, &a.Round, &a.Number); err != nil {
 		return wire.Attempt{}
 	}
 	return a

@@ -51,7 +51,7 @@ type Found struct {
 	replaces       *contents
 	given          time.Time
 	givenDirectory string
-	moved          []time.Time
+	moved          moves
 }
 
 func refusal(format string, args ...any) error {
@@ -105,14 +105,26 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 		}
 		return nil, err
 	}
-	if err := sub.checkNotRead(s, earlier); err != nil {
+	if err := cmp.Or(sub.checkNotRead(s, earlier), checkNoLinkStays(ctx, s, earlier)); err != nil {
 		return nil, err
 	}
 	found = &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, overwrites: c.overwrittenBy(o)}
 	if sub.Overwrite && len(c.objects) > 0 && !sub.Given.IsZero() {
-		found.replaces, found.given, found.givenDirectory, found.moved = c, sub.Given, sub.GivenDirectory, c.movedAt()
+		found.replaces, found.given, found.givenDirectory, found.moved = c, sub.Given, sub.GivenDirectory, c.moves()
 	}
 	return found, nil
+}
+
+// checkNoLinkStays refuses a location with a partition that is a symbolic link, through
+// which no file is published. One that holds earlier files goes with those.
+func checkNoLinkStays(ctx context.Context, s store.Store, earlier []store.Object) error {
+	links, err := store.LinkedPartitions(ctx, s)
+	for _, link := range links {
+		if joblog.IsPartition(link) && !slices.ContainsFunc(earlier, func(o store.Object) bool { return strings.HasPrefix(o.Key, link+"/") }) {
+			return refusal("the partition %s is a symbolic link, which may lead anywhere: remove the link, or choose another output location", s.URL(link))
+		}
+	}
+	return err
 }
 
 // overwrittenBy returns the jobs whose logs are in the location, if o may replace them.

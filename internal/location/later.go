@@ -49,13 +49,23 @@ type period struct{ since, until time.Time }
 
 func (p period) has(t time.Time) bool { return t.After(p.since) && !t.After(p.until) }
 
-// movedAt returns when a job's files may have come with their directory, which leaves their own times alone.
-// It must be asked before the command writes there.
-func (c *contents) movedAt() []time.Time {
+// moves has the times at which a job's files may have come by a rename or a link, which leaves their births alone.
+type moves struct {
+	location, work time.Time // as store.MovedAt returns them
+	entries        time.Time // when the location last gained or lost one
+}
+
+// moves must be asked before the command writes to the location.
+func (c *contents) moves() moves {
 	if !slices.ContainsFunc(c.objects, func(o store.Object) bool { return isSuccess(o) || joblog.JobOf(o.Key) != 0 }) {
-		return nil
+		return moves{}
 	}
-	return []time.Time{store.MovedAt(c.store, ""), store.MovedAt(c.store, joblog.WorkPrefix)}
+	return moves{store.MovedAt(c.store, ""), store.MovedAt(c.store, joblog.WorkPrefix), store.EntriesChangedAt(c.store)}
+}
+
+// wasMovedIn tells a move in p from a chmod, which leaves the same directory in place with the same entries.
+func (f *Found) wasMovedIn(p period) bool {
+	return f.givenDirectory != store.DirectoryID(f.Store.URL("")) && p.has(f.moved.location) || p.has(f.moved.work) && p.has(f.moved.entries)
 }
 
 // checkReplacesNothingLater is for a job whose mark was written when its command was at least so old.
@@ -68,11 +78,11 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 	if f.givenDirectory != "" && f.givenDirectory != store.DirectoryID(f.Store.URL("")) {
 		heldUp.since = time.Time{} // All that is in another directory has come since, whatever its times.
 	}
-	later, err := f.replaces.hasWorkOf(ctx, heldUp)
+	later, err := f.replaces.hasWorkOf(ctx, heldUp, heldUp.has(f.moved.entries))
 	if !later && err == nil {
 		later, err = f.followsALaterCommand(ctx, earliest.Add(-time.Since(f.given)))
 	}
-	if later || slices.ContainsFunc(f.moved, period{marked.Add(-age), marked}.has) {
+	if later || f.wasMovedIn(period{marked.Add(-age), marked}) {
 		return refusal("another job was run or restored in %s after this command began, %s ago: to replace that too, run the command again",
 			f.Store.URL(""), age.Round(time.Second))
 	}
@@ -110,8 +120,11 @@ func hasSaved(ctx context.Context, s store.Store, job wire.Job) (bool, error) {
 
 // hasWorkOf reports whether a job that began in p has saved a round, or
 // whether _SUCCESS appeared in p and its job is not known to have begun before.
-func (c *contents) hasWorkOf(ctx context.Context, p period) (bool, error) {
-	mayBeLater := slices.ContainsFunc(c.objects, isSuccess)
+//
+// A file's time also moves with a chmod, or a backup by hard links. But then nothing is born, and the location has no new entries.
+func (c *contents) hasWorkOf(ctx context.Context, p period, newEntries bool) (bool, error) {
+	wasThere := func(key string) bool { return !newEntries && store.BornBefore(c.store, key, p.since) }
+	mayBeLater := slices.ContainsFunc(c.objects, isSuccess) && !wasThere(SuccessKey)
 	for _, o := range c.objects {
 		job := joblog.JobOf(o.Key)
 		if o.Key != joblog.Key(job, 1) {
@@ -120,7 +133,7 @@ func (c *contents) hasWorkOf(ctx context.Context, p period) (bool, error) {
 		switch from, to, err := store.WrittenBetween(ctx, c.store, o.Key); {
 		case unlessNotFound(err) != nil:
 			return false, err
-		case p.has(from):
+		case p.has(from) && !wasThere(joblog.JobPrefix(job)):
 			if saved, err := hasSaved(ctx, c.store, job); saved || err != nil {
 				return saved, err
 			}

@@ -25,7 +25,7 @@ func asOrdinaryUser(t *testing.T, test func()) {
 
 func TestAProtectedFolderFailsAnOverwriteBeforeAnythingHasGone(t *testing.T) {
 	asOrdinaryUser(t, func() {
-		for _, folder := range []string{"p=2"} {
+		for _, folder := range []string{"p=2", "p=3"} {
 			s := openDirectory(t, t.TempDir())
 			earlier, err := runInPartitions(t, s, "earlier", "p=1", "p=2")
 			noError(t, err, os.MkdirAll(s.URL(folder), 0o755), os.Chmod(s.URL(folder), 0o555))

@@ -37,7 +37,7 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 	// This precedes staging _SUCCESS: S3 does not complete an upload whose key held an object when it began.
 	earlier, err := o.retireEarlierOutput(ctx, log)
 	if err != nil {
-		return fmt.Errorf("removing the earlier output: %w", err)
+		return fmt.Errorf("making way for the output: %w", err)
 	}
 	var cleaning sync.WaitGroup
 	defer cleaning.Wait()
@@ -258,6 +258,22 @@ func (o *Owner) stray(object store.Object, committed fileSet) error {
 	return fmt.Errorf("%s is not of this job: remove it, and run the same command again", o.Store.URL(object.Key))
 }
 
+// checkPublishable fails if a directory could take only some of the job's files, once the earlier ones have gone.
+// It leaves their bytes for Publish to read.
+func (o *Owner) checkPublishable(ctx context.Context, log *joblog.History, earlier []store.Object) error {
+	if !store.IsDirectory(o.Store) {
+		return nil
+	}
+	var keys []string
+	for _, f := range log.Files() {
+		keys = append(keys, f.Key)
+	}
+	if err := store.CheckPublishable(ctx, o.Store, keys, keysOf(earlier)); err != nil {
+		return cmp.Or(o.checkInCharge(ctx, log), err)
+	}
+	return o.tryEach(store.WithRecheck(ctx, store.RecheckNever), log.Files(), o.Store.CheckStaged)
+}
+
 // retireEarlierOutput removes the _SUCCESS of the output that the job overwrites. It checks the job's
 // own files first, so that a good output is not given up for one that cannot be completed.
 //
@@ -265,7 +281,7 @@ func (o *Owner) stray(object store.Object, committed fileSet) error {
 // no byte of an upload before it is published, so there they are returned, to be removed after that.
 func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (left []store.Object, _ error) {
 	if !o.Overwrite {
-		return nil, nil
+		return nil, o.checkPublishable(ctx, log, nil)
 	}
 	c, err := list(ctx, o.Store)
 	if err != nil {
@@ -275,10 +291,13 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	others := c.besides(o.Job, log)
 	earlier := append(inView(others), slices.DeleteFunc(others, func(x store.Object) bool { return !isSuccess(x) })...)
 	if len(earlier) == 0 {
-		return nil, nil
+		return nil, o.checkPublishable(ctx, log, nil)
 	}
 	if err := o.checkNotRestored(ctx, earlier); err != nil {
 		return nil, cmp.Or(o.checkInCharge(ctx, log), asFailure(err))
+	}
+	if err := o.checkPublishable(ctx, log, earlier); err != nil {
+		return nil, err
 	}
 	inDirectory, marked := path.IsAbs(o.Store.URL("")), slices.ContainsFunc(earlier, isSuccess)
 	if inDirectory || marked {

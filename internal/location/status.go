@@ -114,7 +114,7 @@ func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
 	if !c.success.describes(h) {
 		return snapshot, nil
 	}
-	err = cmp.Or(c.checkFinished(ctx), c.checkSizes())
+	err = cmp.Or(c.checkFinished(ctx), c.checkSizes(), c.checkAlone())
 	if isUnusable(err) {
 		snapshot.Status, snapshot.Reason, err = report.Failed, err.Error(), nil
 	}
@@ -140,6 +140,18 @@ func (o *Owner) noteRestored(ctx context.Context, snapshot *report.Snapshot, log
 func (c *contents) checkSizes() error {
 	if keys := c.resized(); len(keys) > 0 {
 		return unusable("the job had finished, but its file %s has changed: remove it, and give --overwrite to run the job again", c.store.URL(keys[0]))
+	}
+	return nil
+}
+
+// checkAlone fails if readers would find a job's file that _SUCCESS does not list, as in a backup from which nothing is deleted.
+func (c *contents) checkAlone() error {
+	published := fileSet{}
+	published.add(c.success)
+	for _, o := range c.objects {
+		if joblog.JobOf(o.Key) != 0 && couldBeData(o) && !published.names(o.Key) && strings.HasSuffix(o.Key, ".parquet") {
+			return unusable("the job had finished, but %s is not of its output, and adds rows to it: remove the files that _SUCCESS does not list", c.store.URL(o.Key))
+		}
 	}
 	return nil
 }

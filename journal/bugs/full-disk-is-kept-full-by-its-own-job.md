@@ -1,4 +1,4 @@
-# A job that failed on a full disk keeps it full with its own unsaved files, even under `--overwrite`
+# A job that failed on a full disk kept it full
 
 A job that had failed on a full disk could not resume, because its own unsaved files kept the disk full.
 
@@ -8,6 +8,17 @@ A job that had failed on a full disk could not resume, because its own unsaved f
 
 **Cause.** The files of attempts that were never saved are removed only after the commit. So each try at a round needs its room again.
 
-**Open.** No fix has been tried yet.
+**Fix.** A command that resumes a job in a directory lists the staged files whose names no saved round has, and the checkpoints and spills of rounds that are not saved. It then writes its entry in the log, and only if that succeeds removes what it had listed.
 
-**Test.** [Its script](../../test/known/testdata/slow/full-disk-is-kept-full-by-its-own-job.py) is expected to fail. `make known` runs it.
+The entry is the fence. If an earlier coordinator has saved any of those files meanwhile, it has taken the entry's number, and the command looks again. Afterwards none can, and all earlier workers are barred. No later file has a name on the list, so a removal that comes late does no harm.
+
+| Other options, reasoned only | Why not |
+|---|---|
+| Remove them as the job fails | Without an entry nothing is fenced, and a full disk takes none |
+| Remove them at every takeover | A coordinator that follows a failed one keeps its workers, whose files may yet be saved |
+
+**What is left.** The entry itself needs a few kilobytes. Attempts that are given up within one run keep their room until the job is resumed or succeeds, and so do those of another job that `--overwrite` replaces. On S3 all of them wait for the job's success.
+
+**Cost.** Two listings when a job is resumed.
+
+**Test.** `TestAResumedJobFirstRemovesWhatItHadNotSaved` in `test/api`.

@@ -12,6 +12,6 @@ An overwrite replaced an output that was moved into place after it was given, or
 
 We weighed looking at the times of the directories above. An `rsync` that sets a parent's time would have refused the job.
 
-**Cost.** A `chmod` of the location while a command starts refuses that command once. So does a file system that gives the directory a new inode meanwhile.
+**Cost.** A file system that gives the directory a new inode while a command starts refuses that command once. [So did a `chmod`](backup-refuses-an-overwrite.md).
 
 **Test.** `TestAnOverwriteKeepsAnOutputThatWasMovedInAfterItWasGiven` and `test_an_overwrite_that_waits_for_its_table_replaces_no_later_output`. For the second fix, `TestAnOverwriteKeepsAnOutputWhoseParentWasMovedIn` and `test_an_overwrite_replaces_no_output_that_is_moved_in_and_then_gets_an_entry`.

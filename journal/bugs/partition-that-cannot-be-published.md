@@ -1,4 +1,4 @@
-# A job fails at its end if a partition's folder is a symbolic link, or if two differ only in case and the file system ignores that. The latter leaves files visible
+# A partition that could not be published left files visible
 
 A job did all of its work before it found that a partition could not be published.
 
@@ -8,6 +8,10 @@ A job did all of its work before it found that a partition could not be publishe
 
 **Cause.** The names are first tried as the files are published, and first compared after that. This is what was left by the fixes for [case](partitions-differ-in-case.md) and for [links](overwrite-deletes-through-a-planted-link.md).
 
-**Open.** No fix has been tried yet. The names could be checked before the commit.
+**Fix.** A new job is refused if a partition in its location is a link, unless that holds earlier files and so goes with them. Before the first file is published in a directory, and before any earlier one is removed, the job checks that no folder is a link, that each takes a file, that no two differ only in case where the file system ignores that, and that every staged file is there with its size.
 
-**Test.** [Its script](../../test/known/testdata/slow/partition-that-cannot-be-published.py) is expected to fail. `make known` runs it.
+**What is left.** The values are known only once the rows are written, so a clash in case still fails the job at its end, now with no file visible. Names that a file system equates in another way, as by Unicode's normal forms, still show only in the listing before `_SUCCESS`.
+
+**Cost.** One more walk over the partitions at the start, and one more look at each staged file.
+
+**Test.** `TestWhatCannotBePublishedIsFoundBeforeAnyFileComesOrGoes` and `TestALinkedPartitionRefusesAJobUnlessItGoesWithTheEarlierOutput` in `internal/location`.

@@ -70,6 +70,8 @@ func Invoker(name string, platform Platform) http.Handler {
 			refuse(w, http.StatusRequestEntityTooLarge, "RequestTooLargeException", err.Error())
 		case len(payload) > 0 && !json.Valid(payload):
 			refuse(w, http.StatusBadRequest, "InvalidRequestContentException", "the payload is not JSON")
+		case launch.LacksFolder(r):
+			refuse(w, launch.StatusLacksFolder, "ResourceConflictException", "this lab host lacks the job's output folder, or has it read-only")
 		case synchronous && !platform.AtQuota():
 			w.WriteHeader(http.StatusOK)
 		case synchronous || platform.Invoke(call) != nil:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ const HostRole identity.Role = "host"
 // faults without reading the payload.
 const RankHeader = "X-Lockstep-Rank"
 
-// avoidFor is how long a host that gave no answer gets no launches.
+// avoidFor is how long a host that gave no answer, or lacks the folder of WithFolder, gets no launches.
 const avoidFor = 20 * time.Second
 
 var errWrongSecret = errors.New("the lab host has another " + identity.SecretVariable)
@@ -105,6 +106,12 @@ func (h *hosts) pick(rank wire.Rank, try int) string {
 		live = h.all
 	}
 	return live[(int(rank)%len(h.all)+int(rank)/len(h.all)+try)%len(live)]
+}
+
+func (h *hosts) avoidsAll() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !slices.ContainsFunc(h.all, func(host string) bool { return time.Now().After(h.avoided[host]) })
 }
 
 func (h *hosts) avoid(host string) {

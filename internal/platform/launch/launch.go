@@ -183,8 +183,8 @@ func (l *Launcher) invoke(ctx context.Context, to target, rank wire.Rank, how ty
 		_, err := l.client.Invoke(ctx, input)
 		return l.credentials.After(ctx, l.client.Options().Credentials, err)
 	}
-	_, err := l.client.Invoke(ctx, input, at(to.host, rank))
-	if err != nil && status(err) == 0 {
+	_, err := l.client.Invoke(ctx, input, at(to.host, rank), l.hosts.askForFolder(ctx))
+	if err != nil && (status(err) == 0 || status(err) == StatusLacksFolder) {
 		l.hosts.avoid(to.host)
 	}
 	return err

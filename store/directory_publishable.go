@@ -1,0 +1,85 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+
+	"lockstep/internal/watchdog"
+)
+
+// CheckPublishable fails if one of the keys could not be published as it is named, once those that are going have been
+// removed. A bucket can hold any. It makes nothing visible.
+func CheckPublishable(ctx context.Context, s Store, keys, going []string) error {
+	d, ok := s.(directory)
+	if !ok {
+		return nil
+	}
+	goes, tried, spellings := map[string]bool{}, map[string]bool{".": true}, map[string]string{}
+	return d.client.withFile(ctx, &d.client.writes, func() error {
+		for _, key := range going {
+			watchdog.Feed(ctx)
+			goes[d.removedAs(key)] = true
+		}
+		for _, key := range keys {
+			for dir := path.Dir(key); !tried[dir]; dir = path.Dir(dir) {
+				watchdog.Feed(ctx)
+				folded := strings.ToLower(strings.ToUpper(dir))
+				if other := spellings[folded]; other != "" && d.ignoresCase() {
+					return fmt.Errorf("%s and %s would be one folder, so its rows would be read with another value: "+
+						"choose an output location whose file system tells upper case from lower", d.URL(dir), other)
+				}
+				tried[dir], spellings[folded] = true, dir
+				if err := d.checkFolder(dir, goes); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// checkFolder fails if dir is there, stays, and can take no staged file.
+func (d directory) checkFolder(dir string, goes map[string]bool) error {
+	switch link := d.linkAbove(dir + "/file"); {
+	case goes[link]:
+		return nil
+	case link != "":
+		return errThroughLink(d.URL(dir), d.URL(link))
+	}
+	if err := unlessMissing(d.tryMovingFrom(d.URL(dir))); err != nil {
+		return fmt.Errorf("no file can be published in %s: %w", d.URL(dir), err)
+	}
+	return nil
+}
+
+// ignoresCase needs something to have been staged.
+func (d directory) ignoresCase() bool {
+	_, err := os.Lstat(d.URL(strings.ToUpper(path.Dir(stagedDir))))
+	return err == nil
+}
+
+// LinkedPartitions returns the keys of the partitions that are symbolic links. No listing shows one that leads to an empty folder.
+func LinkedPartitions(ctx context.Context, s Store) (links []string, err error) {
+	d, ok := s.(directory)
+	if !ok {
+		return nil, nil
+	}
+	err = d.client.withFile(ctx, &d.client.lists, func() error {
+		return fs.WalkDir(os.DirFS(d.root), ".", func(key string, entry fs.DirEntry, err error) error {
+			switch {
+			case err != nil || key == ".":
+				return unlessMissing(err)
+			case entry.IsDir() && !isPartition(key):
+				return fs.SkipDir
+			case entry.Type()&fs.ModeSymlink != 0 && isPartition(key):
+				links = append(links, key)
+			}
+			return nil
+		})
+	})
+	return links, err
+}
