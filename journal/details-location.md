@@ -12,7 +12,7 @@ all the same. The code is [`internal/location`](../internal/location/claim.go).
 | `part-atPOSITION-RANK-ROUND-N-JOB.parquet` | The same, for files that have an order. In a lookup, `POSITION` is the number of the first row that the file's writer was given |
 | `A=value/part-...-JOB-depthD.parquet` | Either, in a partition that is `D` directories down. The number tells it from a file of a job in that directory |
 | `_SUCCESS` | The job's id, and its files with their rows, sizes and hashes |
-| `_lockstep/claims/N.json` | Gives the location to a job. Claims are numbered and create-once, and the highest counts. One is void unless the claim before it is the one that it names, or [all before it have expired](bugs/expired-old-claim-voids-the-new-job.md) |
+| `_lockstep/claims/N.json` | Gives the location to a job. [`N.first` has the same bytes](bugs/damaged-claim-loses-saved-rounds.md). Claims are numbered and create-once, and the highest counts. One is void unless the claim before it is the one that it names, or [all before it have expired](bugs/expired-old-claim-voids-the-new-job.md) |
 | `_lockstep/JOB/log/`, `state/`, `report.json` | That job's [log](../docs/protocol.md#the-log), checkpoints and report |
 | `_lockstep/JOB/manifest.json` | A copy of that job's `_SUCCESS`, while another job removes its files |
 | `_lockstep/JOB/overwritten` | Written before `_SUCCESS` by a job with `--overwrite`. From then on that job replaces nothing |

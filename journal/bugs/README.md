@@ -32,6 +32,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [async-step-never-ends](async-step-never-ends.md): A Python step that was a coroutine or a generator saved empty rounds without end.
 - [auto-chooses-workers-that-are-refused](auto-chooses-workers-that-are-refused.md): `--workers auto` chose a number that the job then refused as too few.
 - [auto-refuses-a-semi-join-that-fits](auto-refuses-a-semi-join-that-fits.md): `--workers auto` refused a semi join that ran when the number was given.
+- [backup-refuses-an-overwrite](backup-refuses-an-overwrite.md): An `--overwrite` was refused if the earlier output got a `cp -al`, a `chmod -R` or a `chown -R` while the command planned.
 - [batch-changed-after-send](batch-changed-after-send.md): A step that reused a batch's memory got a wrong answer if the batch was for its own rank or went through the store.
 - [bit-flipped-in-a-staged-part](bit-flipped-in-a-staged-part.md): A bit that changed in a staged part on the server's disk was committed with status 0.
 - [blocked-producer-is-lost](blocked-producer-is-lost.md): A Python thread that waited to put into a queue, or for a signal, was dropped with status 0.
@@ -326,6 +327,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [omitzero-loses-an-empty-slice-or-map](omitzero-loses-an-empty-slice-or-map.md): An empty slice or map that was tagged `omitzero` arrived as nil if another field of its struct needed special care.
 - [one-bad-claim-costs-saved-rounds](one-bad-claim-costs-saved-rounds.md): A job whose claim had lost one bit was refused by its own command, and a finished one whose claim was gone was said not to be there.
 - [one-bad-log-entry-costs-saved-rounds](one-bad-log-entry-costs-saved-rounds.md): If the store lost or damaged one object of a job's log, a saved round was run again without a word, or the job could never resume.
+- [one-host-without-its-mount-ends-a-join](one-host-without-its-mount-ends-a-join.md): A job on lab hosts failed if one of them lacked the shared output folder or had it read-only, and could leave half of its files visible.
 - [one-word-switches-the-shuffles-check-off](one-word-switches-the-shuffles-check-off.md): One value that is no number to Arrow, such as `''`, switches off a shuffle's check for keys that round alike, so DuckDB's join can lack rows.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [op-of-an-object-with-own-state-is-refused](op-of-an-object-with-own-state-is-refused.md): A right Python program failed if it reduced with a method of an object, and an attribute that the method never used went round the ranks.
@@ -483,6 +485,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [server-killed-in-two-completions](server-killed-in-two-completions.md): If versitygw was killed during two completions of one upload, every resume failed.
 - [services_share_a_port](services_share_a_port.md): Two of a job's services were now and then given the same port.
 - [settings-that-some-commands-cannot-take](settings-that-some-commands-cannot-take.md): A standby ignored `LOCKSTEP_OUT` and its like, and `verify` refused a file of settings that `join` took.
+- [shared-table-object-hides-a-commit](shared-table-object-hides-a-commit.md): An overwrite of a table from itself dropped another writer's commit if a second thread updated the table's object while its files were listed.
 - [shuffle-by-a-key-that-was-cast-is-refused](shuffle-by-a-key-that-was-cast-is-refused.md): A step that shuffled by a code such as `'250.01'`, and then by its whole part under the same name, failed although it joined nothing.
 - [shuffle-changes-frame-index](shuffle-changes-frame-index.md): A frame lost its index in a shuffle or a write if its labels were evenly spaced.
 - [shuffle-corrupts-matrix-column](shuffle-corrupts-matrix-column.md): A Python shuffle gave rows other rows' matrices.
@@ -514,6 +517,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [staged-success-is-lost](staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
 - [staggered-lives-are-never-replanned](staggered-lives-are-never-replanned.md): With `--recovery round`, one death could keep a round that was too long from being planned again.
 - [stale-list-still-drops-another-writers-rows](stale-list-still-drops-another-writers-rows.md): An overwrite from an old list of a table's files still removed a later commit's rows whenever the table's history did not show the list's age.
+- [stale-list-undoes-a-row-level-delete](stale-list-undoes-a-row-level-delete.md): An overwrite from a list of a table's files brought back rows that a delete file or a deletion vector had removed.
 - [stale-path-of-an-imported-file-drops-a-commit](stale-path-of-an-imported-file-drops-a-commit.md): An overwrite from a file that had left the table dropped another writer's rows, if the file was given by a path, a directory or a glob.
 - [stalled-body-is-read-for-ever](stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
@@ -532,6 +536,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [status-finds-no-job-during-an-overwrite](status-finds-no-job-during-an-overwrite.md): `status` said that there was no job in a location that held a committed output.
 - [status-misreports-a-finished-job](status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
 - [status-of-deleted-files](status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
+- [status-passes-a-backup-of-two-nights](status-passes-a-backup-of-two-nights.md): `status` said "succeeded" of a location whose `_SUCCESS` stood over the files of two jobs.
 - [step-that-calls-goexit-hangs](step-that-calls-goexit-hangs.md): A step or a plan that called t.Fatal hung the job until its round timed out.
 - [step-that-prints-oomkilled-ends-its-job](step-that-prints-oomkilled-ends-its-job.md): Under `--launcher`, three preemptions failed a job whose step had just printed a line of data with that word.
 - [steps-log-line-is-a-kill-for-memory](steps-log-line-is-a-kill-for-memory.md): Under `--launcher`, a step that printed "Out of Memory" shortly before an unrelated death made that count as a kill for memory, and the third failed the job.
