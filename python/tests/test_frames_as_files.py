@@ -11,6 +11,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable
 
 import lockstep
 from lockstep import _stage
@@ -200,3 +201,23 @@ def test_the_same_rows_in_other_batches_make_the_same_files(tmp_path):
     first, second = (stage.take(duckdb.sql(f"FROM '{rows}.parquet' WHERE k % 2 = 0")) for rows in (5000, 77_777))
     assert first == second
     assert pl.read_parquet(first)["k"].to_list() == list(range(0, 2 * count, 2))
+
+
+IDS = "SELECT k, md5(nullif(k, 0)::VARCHAR)::UUID AS id FROM range(4) r(k)"
+
+
+@pytest.mark.parametrize("how", ["inner", "left", "right", "semi", "anti"])
+def test_a_uuid_is_a_key_against_text_as_in_duckdb(how):
+    ids, texts = duckdb.sql(IDS), duckdb.sql("SELECT j, upper(md5(j::VARCHAR)::UUID::VARCHAR) AS id FROM range(2, 6) r(j)")
+    for out, (a, b) in {"one": (ids, texts), "other": (texts, ids)}.items():
+        got = duckdb.read_parquet(lockstep.join(a, b, on="id", how=how, out=out, **SMALL).files())
+        want = duckdb.sql(f"FROM a {how} JOIN b USING (id)")
+        assert got.order("ALL").fetchall() == want.order("ALL").fetchall()
+
+
+def test_a_uuid_fits_a_table_s_string():
+    table = DeltaTable.create("table", pa.schema({"k": pa.int64(), "id": pa.string(), "ids": pa.list_(pa.string())}))
+    ids = duckdb.sql(f"SELECT *, [id, NULL, id][:k] AS ids FROM ({IDS})")
+    lockstep.sql("SELECT * FROM t", tables={"t": ids}, out=table, **SMALL)
+    got = [tuple(row.values()) for row in table.to_pyarrow_table().sort_by("k").to_pylist()]
+    assert got == ids.select("k, id::VARCHAR, ids::VARCHAR[]").fetchall()

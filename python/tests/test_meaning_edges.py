@@ -211,3 +211,73 @@ def test_a_string_of_a_table_with_a_schema_is_text_whatever_its_files_say():
         assert result.dataset().to_table()["c"].to_pylist() == ["lo", "mid"]
         lockstep.join(t, t, on="c", how="semi", out=f"join{n}", **QUIET)
         lockstep.verify(t, t, on="c", how="semi", out=f"join{n}")
+
+
+def write_old_and_recent(**footer):
+    days = [-719164, 0]
+    times = pa.array([day * 86400 * 10**6 for day in days], pa.timestamp("us"))
+    dates = {"d": pa.array(days, pa.date32()), "recent": pa.array([0, 1], pa.date32())}
+    write_as_spark("t", pa.table({"k": [1, 2], "ts": times, "txt": ["0001-01-01", "1970-01-02"], **dates}), [], **footer)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "d = txt::TIMESTAMP::DATE",
+        "ts = txt::TIMESTAMP",
+        "d = recent - 719162",
+        "ts = recent - INTERVAL 1969 YEAR",
+        "d IN (SELECT min(x) FROM (SELECT recent AS x FROM t UNION ALL SELECT coalesce(recent - 719162, recent) FROM t))",
+    ],
+)
+def test_a_computed_date_meets_the_legacy_calendar(condition):
+    write_old_and_recent(version="2.4.8")
+    assert answer(f"SELECT k FROM t WHERE {condition}") == [1]
+
+
+def test_a_computed_date_is_written_in_the_calendar_of_its_file():
+    write_old_and_recent(version="2.4.8")
+    got = pq.read_table(run("SELECT d, recent - 719162 AS e FROM t WHERE k = 1"))
+    assert got["d"] == got["e"]
+
+
+def test_old_times_in_another_zone_meet_computed_ones_that_are_recent():
+    write_old_and_recent(legacyDateTime="", legacyINT96="", timeZone="Asia/Tokyo")
+    assert answer("SELECT k, ts, d, recent + 1 FROM t WHERE ts < recent - INTERVAL 2 DAY") == [1]
+    with pytest.raises(lockstep.Failed, match="LEGACY"):
+        run("SELECT k FROM t WHERE ts = txt::TIMESTAMP")
+
+
+def greatest(t, out):
+    return lockstep.sql("SELECT max(c) FROM t", tables={"t": t}, out=out, **QUIET).dataset().to_table()[0][0].as_py()
+
+
+def in_order(*values):
+    return pa.table(pd.DataFrame({"k": 1, "c": pd.Categorical(values, values, ordered=True)}))
+
+
+def test_the_chunks_of_a_table_give_its_categories_one_order():
+    chunks = pa.concat_tables([in_order("lo", "hi"), in_order("lo", "mid", "hi")])
+    assert greatest(chunks, "table") == greatest(chunks.to_reader(), "reader") == "hi"
+    assert greatest(in_order(1, 2, 3), "numbers") == 3
+
+
+@pytest.mark.parametrize("orders", [[(3, 2, 1)], [(1, 2), (2, 1)], [("a", "b"), ("b", "a")]], ids=str)
+def test_an_order_that_no_file_can_keep_refuses_only_what_needs_it(orders):
+    t = pa.concat_tables(in_order(*values) for values in orders)
+    with pytest.raises(lockstep.Refused, match="ordered categories"):
+        greatest(t, "max")
+    assert lockstep.sql("SELECT DISTINCT c FROM t", tables={"t": t}, out="out", **QUIET).rows == len(orders[0])
+
+
+def test_a_partition_by_an_enum_keeps_its_order_for_the_next_job():
+    t = pl.DataFrame({"k": [1, 2], "c": pl.Series(["lo", "hi"], dtype=pl.Enum(["lo", "hi"]))})
+    lockstep.join(t, t, on="k", how="semi", out="enum", partition_by="c", **QUIET)
+    lockstep.verify(t, t, on="k", how="semi", out="enum", partition_by="c")
+    assert greatest("enum", "max") == "hi"
+    passed = lockstep.join("enum", t, on="c", how="full", left_where="c = 'hi'", out="passed", **QUIET)
+    assert sorted(pl.read_parquet(passed.files())["c"]) == ["hi", "lo"]
+    lockstep.sql("SELECT k + 2 AS k, c::VARCHAR AS c FROM t", tables={"t": t}, out="text", partition_by="c", **QUIET)
+    assert greatest("text", "max of text") == "lo"
+    with pytest.raises(lockstep.Refused, match="ordered categories"):
+        greatest(["enum", "text"], "max of both")

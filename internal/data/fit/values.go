@@ -2,11 +2,13 @@ package fit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
 	"math/big"
 
+	"github.com/google/uuid"
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/data/columnar"
@@ -37,14 +39,22 @@ func (o *origin) fill(dst, own, src *columnar.Column) error {
 	if o.convert == nil {
 		return nil
 	}
-	width := own.Leaf.Width
-	clear(mem.Extend(&own.Data, width*src.Slots()))
+	width := cmp.Or(own.Leaf.Width, uuidLength) // No other conversion makes a string.
+	own.Data = mem.Grow(own.Data, width*src.Slots())
 	for slot := range src.Slots() {
-		if !src.Null(slot) && !o.convert(own.Data[slot*width:][:width], src.Bytes(slot)) {
-			return errValue
+		if src.Null(slot) {
+			clear(mem.Extend(&own.Data, own.Leaf.Width))
+		} else {
+			value := mem.Extend(&own.Data, width)
+			if clear(value); !o.convert(value, src.Bytes(slot)) {
+				return errValue
+			}
+		}
+		if own.Leaf.Width == 0 {
+			mem.Extend(&own.Offsets, 1)[0] = len(own.Data)
 		}
 	}
-	*dst = columnar.Column{Leaf: own.Leaf, Data: own.Data, Def: dst.Def, Rep: src.Rep, Starts: src.Starts}
+	*dst = columnar.Column{Leaf: own.Leaf, Data: own.Data, Offsets: own.Offsets, Def: dst.Def, Rep: src.Rep, Starts: src.Starts}
 	return nil
 }
 
@@ -86,6 +96,8 @@ func converter(from, to *columnar.Leaf) (_ conversion, ok bool) {
 		return fromInt96, to.Kind == columnar.Timestamp
 	case from.Kind == columnar.Binary && to.Kind == columnar.UUID:
 		return nil, from.StoresLike(to)
+	case from.Kind == columnar.UUID && to.Kind == columnar.String:
+		return spellUUID, true
 	case from.Kind != to.Kind:
 		return nil, false
 	case to.Kind == columnar.Timestamp && to.UTC != from.UTC && to.UTC != from.Zoned:
@@ -104,6 +116,13 @@ func converter(from, to *columnar.Leaf) (_ conversion, ok bool) {
 		}, true
 	}
 	return nil, false
+}
+
+const uuidLength = 36 // as text
+
+func spellUUID(dst, value []byte) bool {
+	copy(dst, uuid.UUID(value).String())
+	return true
 }
 
 func isExact(l *columnar.Leaf) bool { return l.Bits > 0 || l.Kind == columnar.Decimal }

@@ -123,7 +123,7 @@ func (c *Column) hasCalendar(name string) bool {
 // Undated returns the meaning of values like the column's, of which none is so old that the calendar matters.
 func (c *Column) Undated() *Column {
 	undated := *c
-	undated.calendar = nil
+	undated.calendar, undated.anyAge = nil, false
 	return &undated
 }
 
@@ -132,6 +132,22 @@ func (c *Column) Proleptic() *Column {
 	dated := *c
 	dated.calendar = assertions{datesTopic: {proleptic, c.name, "the query"}}
 	return &dated
+}
+
+// OfAnyAge returns the meaning of such values once a query has computed them. They are in the calendar of SQL, and seldom old.
+func (c *Column) OfAnyAge() *Column {
+	computed := *c
+	computed.anyAge = true
+	return &computed
+}
+
+// IsOfAnyAge reports whether some of the values' meaning came from OfAnyAge.
+func (c *Column) IsOfAnyAge() bool { return c.anyAge }
+
+// IsConvertible reports whether even the oldest values can be brought into the calendar of SQL.
+func (c *Column) IsConvertible() bool {
+	_, zoned := c.calendar[zoneTopic]
+	return !zoned || c.HasLegacyTimesInUTC()
 }
 
 // utcZones are the names under which Spark may note UTC. Spark 2 noted no zone, and a reader then takes its own, which for us is UTC.

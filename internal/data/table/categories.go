@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -46,7 +47,7 @@ func (p *orderedPart) and(other *orderedPart) *orderedPart {
 
 // noteOrderedCategories marks a part as one. Readers restore such an order for strings and bytes alone.
 func (c *Column) noteOrderedCategories(w *parsedFooter, t columnar.Type, path string) {
-	if t.Form == columnar.Value && t.Leaf.Width == 0 {
+	if t.Form == columnar.Value && t.Leaf.Width == 0 && c.ordered[path] == nil {
 		c.ordered[path] = &orderedPart{file: w.URL()}
 	}
 }
@@ -61,6 +62,49 @@ func (c *Column) readEnums(w *parsedFooter, t columnar.Type) {
 		if values := enums[i]; values != nil {
 			c.ordered[paths[i]] = &orderedPart{w.URL(), func() ([]string, error) { return values, nil }, true, values}
 		}
+	}
+}
+
+// lostOrdersKey is where the Python package names the ordered categoricals of a table in memory whose order its file does not keep.
+const lostOrdersKey = "lockstep.lost_orders"
+
+var errLostOrder = errors.New("their order is kept only if they are text, and the chunks of the table agree on it")
+
+// partitionEnumsKey is where an output has the enumValues of its partition columns, by name. Its Arrow schema lacks those columns.
+const partitionEnumsKey = "lockstep.partition_enums"
+
+// NotePartitions adds to an output's metadata the order of each partition column that is not that of its text.
+func NotePartitions(metadata map[string]string, byName map[string]*Column) {
+	enums := map[string]string{}
+	for name, c := range byName {
+		if hint := c.arrow[""]; hint != nil {
+			if values, _ := parseEnum(enumValues(hint.Field)); !slices.IsSorted(values) {
+				enums[name] = enumValues(hint.Field)
+			}
+		}
+	}
+	if len(enums) > 0 {
+		text, _ := json.Marshal(enums) // It has only strings.
+		metadata[partitionEnumsKey] = string(text)
+	}
+}
+
+// readPartitionEnum is given each different order that the files note for a partition column. An output has it as text, as other readers do.
+func (c *Column) readPartitionEnum(noted []string) {
+	values, err := parseEnum(noted[0])
+	if len(noted) > 1 {
+		err = errNoOrder
+	}
+	if values != nil || err != nil {
+		c.ordered[""] = &orderedPart{categories: func() ([]string, error) { return values, err }, chosen: true}
+	}
+}
+
+// readLostOrder comes after readArrow, which says whether an output can have the column.
+func (c *Column) readLostOrder(w *parsedFooter, t columnar.Type) {
+	if slices.Contains(w.lostOrders, t.Name) {
+		before := c.ordered[""]
+		c.ordered[""] = &orderedPart{file: w.URL(), categories: func() ([]string, error) { return nil, errLostOrder }, chosen: before == nil || before.chosen}
 	}
 }
 
@@ -142,7 +186,7 @@ func (t *Table) Meanings(ctx context.Context) []*Column {
 		able := *c
 		able.ordered, columns[field] = maps.Clone(c.ordered), &able
 		for leaf, path := range leafPaths(t.Schema.Select(field).Types()[0], "") {
-			if p := c.ordered[path]; p != nil && p.enum == nil {
+			if p := c.ordered[path]; p != nil && p.categories == nil {
 				able.ordered[path] = &orderedPart{file: p.file, categories: sync.OnceValues(func() ([]string, error) { return t.readCategories(ctx, field, leaf) })}
 			}
 		}

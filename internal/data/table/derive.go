@@ -151,7 +151,7 @@ func United(a, b *Column, sameType bool) *Column {
 	both.widened, both.large, both.byArrow = a.widened || b.widened, a.large || b.large, a.byArrow || b.byArrow
 	both.scale, both.longest, both.mixedTimes = commonScale(a, b), max(a.longest, b.longest), a.mixedTimes || b.mixedTimes
 	both.sparkHint, both.byNewSpark, both.sparkVersion = a.sparkHint.and(b.sparkHint), a.byNewSpark || b.byNewSpark, max(a.sparkVersion, b.sparkVersion)
-	both.converted, both.anyUnit = cmp.Or(a.converted, b.converted), a.anyUnit && b.anyUnit
+	both.converted, both.anyUnit, both.anyAge = cmp.Or(a.converted, b.converted), a.anyUnit && b.anyUnit, a.anyAge || b.anyAge
 	seen := map[largePart]bool{}
 	for _, c := range []*Column{a, b} {
 		maps.Copy(both.calendar, c.calendar)

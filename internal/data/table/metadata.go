@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/data/arrow"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/hive"
 	"lockstep/internal/data/parquet"
 )
 
@@ -31,6 +32,8 @@ type Column struct {
 	anyUnit bool
 	// longest bounds a duration's integers: see Longest.
 	longest float64
+	// anyAge says that a query computed the dates or times, so that no statistics show whether some are old.
+	anyAge bool
 	// mixedTimes says that it is nested, and has timestamps that its calendar does not hold for.
 	mixedTimes bool
 	// intervals is the Arrow type of pandas' intervals of integers, once Padded has taken that from the column.
@@ -95,6 +98,9 @@ type statements struct {
 	enums  map[string][][]string // see enumsKey
 	spark  struct{ Fields []sparkField }
 	geo    struct{ Columns map[string]map[string]any }
+
+	lostOrders     []string          // see lostOrdersKey
+	partitionEnums map[string]string // see partitionEnumsKey
 }
 
 // parseFooter is given the footer before, if there is one.
@@ -117,6 +123,10 @@ func parseFooter(f *parquet.File, last *parsedFooter) *parsedFooter {
 	_ = json.Unmarshal([]byte(f.Metadata[sparkSchemaKey]), &w.spark)
 	_ = json.Unmarshal([]byte(f.Metadata[geoKey]), &w.geo)
 	_ = json.Unmarshal([]byte(f.Metadata[enumsKey]), &w.enums)
+	_ = json.Unmarshal([]byte(f.Metadata[lostOrdersKey]), &w.lostOrders)
+	if hive.RecordOf(f) != "" {
+		_ = json.Unmarshal([]byte(f.Metadata[partitionEnumsKey]), &w.partitionEnums)
+	}
 	w.restoreIntervals()
 	return w
 }
@@ -135,6 +145,7 @@ func describe(schema, partitions *columnar.Schema, files []File, footers []*parq
 	fallbacks := map[*Column]statement{}
 	withRows, withoutNulls := 0, map[*Column]int{} // counts of files
 	var w *parsedFooter
+	enums := map[*Column][]string{} // of partition columns
 	placesOf := map[*columnar.Schema][]int{}
 	for i, footer := range footers {
 		w = parseFooter(footer, w)
@@ -163,10 +174,19 @@ func describe(schema, partitions *columnar.Schema, files []File, footers []*parq
 			}
 		}
 		for _, p := range files[i].Partition {
-			if field := schema.Find(p.Name); field >= 0 {
-				columns[field].readPartition(p, &schema.Leaves[schema.Fields[field].First], files[i].URL)
+			field := schema.Find(p.Name)
+			if field < 0 {
+				continue
+			}
+			c, leaf, enum := columns[field], &schema.Leaves[schema.Fields[field].First], w.partitionEnums[p.Name]
+			c.readPartition(p, leaf, files[i].URL)
+			if leaf.Kind == columnar.String && footer.Rows > 0 && !slices.Contains(enums[c], enum) {
+				enums[c] = append(enums[c], enum)
 			}
 		}
+	}
+	for c, noted := range enums {
+		c.readPartitionEnum(noted)
 	}
 	for c, s := range fallbacks {
 		if c.files == 0 {
@@ -203,6 +223,7 @@ func (c *Column) read(w *parsedFooter, field int) error {
 	}
 	t := w.types[field]
 	c.readEnums(w, t)
+	defer c.readLostOrder(w, t)
 	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
 }
 

@@ -58,6 +58,7 @@ const (
 	NoOldTimes       OldTimes = ""
 	AllOldTimes      OldTimes = "all"       // It is 0.
 	MidMonthOldTimes OldTimes = "mid-month" // It is not known, but only the month is wanted.
+	NothingOld       OldTimes = "nothing"   // The value is already proleptic, and is to pass for a LEGACY one. An old date fails too.
 )
 
 // offsetDoubt is how far Spark's two offsets for a zone can differ. Some zones have crossed the date line.
@@ -99,6 +100,8 @@ func rebase(v *vector, old OldTimes) {
 	for i := range v.present {
 		switch x := v.ints[i]; {
 		case !isOld(x, v.kind):
+		case old == NothingOld:
+			fail("a computed date or timestamp is too old to be used beside timestamps that Spark wrote in its LEGACY calendar outside UTC: have Spark write those as CORRECTED")
 		case v.kind == Date:
 			v.ints[i] = fromJulian(x)
 		default:

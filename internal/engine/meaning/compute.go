@@ -85,7 +85,8 @@ func computed(e *expr.Expr, from ...*expr.Expr) *expr.Expr {
 	c := table.Computed(mapped(from, Of)...)
 	for _, v := range from {
 		if isZoned(e) && isZoned(v) {
-			return with(e, Of(v).Loosened())
+			c = Of(v).Loosened()
+			break
 		}
 		if e.Type.HasDates() && Of(v).HasProlepticCalendar() {
 			c = c.Proleptic()
@@ -93,6 +94,9 @@ func computed(e *expr.Expr, from ...*expr.Expr) *expr.Expr {
 	}
 	if !slices.ContainsFunc(from, func(v *expr.Expr) bool { return !isSpan(v) && !isInAnyUnit(v) }) { // Only a cast brings a duration here.
 		c = c.InAnyUnit()
+	}
+	if e.Type.HasDates() && hasSay(e) {
+		c = c.OfAnyAge()
 	}
 	return with(e, c)
 }

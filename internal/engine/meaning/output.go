@@ -15,6 +15,8 @@ import (
 func Describable(columns []*expr.Expr, fields []columnar.Field) {
 	isInt96 := func(l columnar.Leaf) bool { return l.Physical == format.Int96 }
 	oneCalendar := table.HaveOneCalendar(mapped(columns, Of))
+	dated := slices.DeleteFunc(slices.Clone(columns), func(e *expr.Expr) bool { return Of(e).HasLegacyInt96() })
+	isLegacy, settled := slices.ContainsFunc(mapped(dated, Of), (*table.Column).HasLegacyCalendar), besideComputed(dated)
 	for i, column := range columns {
 		e, stored := column, columnar.SchemaOf(fields[i])
 		// The kernels make a BLOB of an integer of 128 bits, and Polars needs its fixed width.
@@ -30,6 +32,8 @@ func Describable(columns []*expr.Expr, fields []columnar.Field) {
 		// A footer has one calendar for dates, and one that holds only for what is still an INT96.
 		if !oneCalendar || Of(e).HasLegacyInt96() && !slices.ContainsFunc(stored.Leaves, isInt96) {
 			e = proleptic(e)
+		} else if isLegacy && !Of(e).HasLegacyInt96() {
+			e = settled(e)
 		}
 		if e != column {
 			columns[i], fields[i] = e, e.Type.Field(fields[i].Name)

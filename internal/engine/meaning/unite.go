@@ -77,9 +77,24 @@ func inOneCalendar(values []*expr.Expr) []*expr.Expr {
 		return !v.Type.Equal(t) && (t.Kind == expr.Date || !isConstant(v)) || Of(v).HasProlepticCalendar() || table.Alike(Of(values[i]), Of(v)) != nil
 	}
 	if !slices.ContainsFunc(values, differs) {
-		return values
+		return mapped(values, besideComputed(values))
 	}
 	return mapped(values, proleptic)
+}
+
+// besideComputed returns what gives one calendar to values of which some are in Spark's old one, and others may be computed.
+// If converting the first could fail, they stay, and the job fails only if a computed one is old.
+func besideComputed(values []*expr.Expr) func(*expr.Expr) *expr.Expr {
+	meanings := mapped(values, Of)
+	if slices.ContainsFunc(meanings, (*table.Column).IsOfAnyAge) && !slices.ContainsFunc(meanings, func(c *table.Column) bool { return !c.IsConvertible() }) {
+		return proleptic
+	}
+	return func(v *expr.Expr) *expr.Expr {
+		if !Of(v).IsOfAnyAge() {
+			return v
+		}
+		return with(expr.Proleptic(v, expr.NothingOld), Of(v).Undated())
+	}
 }
 
 // convertedByHand takes a scaled duration for a number in the unit of what it meets, as in ms / 1000 = s.

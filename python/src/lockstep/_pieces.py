@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pyarrow.pandas_compat import get_logical_type
 
-from lockstep import _arrow, _frames, _tables
+from lockstep import _arrow, _columns, _frames, _tables
 from lockstep._errors import Refused
 
 if TYPE_CHECKING:
@@ -50,7 +50,7 @@ def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     elif _tables._is(table, "pandas", "DataFrame"):  # As in to_parquet, which may keep an index in the metadata alone.
         table = pa.Table.from_pandas(table, preserve_index=any(name is not None for name in table.index.names))
     elif isinstance(table, pa.Table | pa.RecordBatch):
-        table = _without_ranges(pa.table(table))
+        table = _in_one_order(_without_ranges(pa.table(table)))
     return (partial(_write_arrow, rows, notes) for rows in _slices(table, size))
 
 
@@ -154,7 +154,7 @@ def _slices(stream: object, size: int) -> Iterator[pa.Table]:
 
 
 def _write_arrow(rows: pa.Table, notes: dict[str, str], path: Path) -> None:
-    rows = rows.replace_schema_metadata(notes) if notes else _without_row_labels(rows)
+    rows = rows.replace_schema_metadata(notes) if notes else _in_one_order(_without_row_labels(rows))
     for at, column in enumerate(rows.schema):
         t = column.type
         if pa.types.is_dictionary(t) and isinstance(t.value_type, pa.ExtensionType):  # As from pandas.cut. No cast does it.
@@ -163,6 +163,41 @@ def _write_arrow(rows: pa.Table, notes: dict[str, str], path: Path) -> None:
         elif (writable := _writable(column)).type != t:
             rows = rows.set_column(at, writable, rows[at].cast(writable.type))
     pq.write_table(rows.combine_chunks(), path, write_page_checksum=True)
+
+
+def _in_one_order(rows: pa.Table) -> pa.Table:
+    """Gives the chunks of each ordered categorical the same categories. Notes in the metadata where a file loses the order."""
+    lost = []
+    for at, name in enumerate(rows.column_names):
+        column = rows.select([at])
+        if not (orders := _columns.orders_of(column)):
+            continue
+        try:
+            column = _columns.in_one_order(column, orders)
+            rows = rows.set_column(at, column.field(0), column[0])
+            is_kept = all(_is_order_kept(_arrow.deserialize(entries)) for _, entries in _columns.orders_of(column))
+        except (TypeError, pa.ArrowNotImplementedError):  # They have no one order, or pyarrow cannot merge such values.
+            is_kept = all(_ascends(_arrow.deserialize(entries)) for _, entries in orders)
+        if not is_kept:
+            lost.append(name)
+    if not lost:
+        return rows
+    return rows.replace_schema_metadata({b"lockstep.lost_orders": json.dumps(lost)} | (rows.schema.metadata or {}))
+
+
+def _is_order_kept(categories: pa.Array) -> bool:
+    return _has_dictionary(categories) or _ascends(categories)
+
+
+def _has_dictionary(categories: pa.Array) -> bool:
+    """pyarrow writes only these as a dictionary page in their own order."""
+    return _arrow.is_text(categories.type) or categories.type in (pa.binary(), pa.large_binary())
+
+
+def _ascends(categories: pa.Array) -> bool:
+    """Reports whether they are numbers, times or intervals in their natural order."""
+    values = categories.storage if isinstance(categories, pa.ExtensionArray) else categories
+    return not _has_dictionary(values) and bool(values == values.sort())
 
 
 def _without_row_labels(rows: pa.Table) -> pa.Table:

@@ -96,7 +96,9 @@ func (j *job) describeOutput(ctx context.Context, q *Query) error {
 	for _, leaf := range unrounded {
 		j.Setting.Output.Unrounded = append(j.Setting.Output.Unrounded, plan.Unrounded(leaf))
 	}
+	inPath := map[string]*table.Column{}
 	for _, i := range files.InPath {
+		inPath[schema.Fields[i].Name] = columns[i]
 		if err := columns[i].CheckInPath(&schema.Leaves[schema.Fields[i].First]); err != nil {
 			return err
 		}
@@ -106,6 +108,9 @@ func (j *job) describeOutput(ctx context.Context, q *Query) error {
 		stored = append(stored, columns[i])
 	}
 	j.plan.Notes["partition_columns"] = files.Columns()
-	j.Setting.Output.Metadata, err = table.Metadata(files.Stored, stored)
-	return err
+	if j.Setting.Output.Metadata, err = table.Metadata(files.Stored, stored); err != nil {
+		return err
+	}
+	table.NotePartitions(j.Setting.Output.Metadata, inPath)
+	return nil
 }

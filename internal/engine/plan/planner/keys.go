@@ -118,7 +118,13 @@ func bindKeys(ctx context.Context, on []string, tables [2]*table.Table) ([]joinK
 
 // isFlat reports whether it is two columns that package key compares by its own rules. Any other key goes by those of SQL.
 func (k *joinKey) isFlat(schemas [2]*columnar.Schema) bool {
-	return k.parsed == nil && !schemas[left].Fields[k.fields[left]].Nested && !schemas[right].Fields[k.fields[right]].Nested
+	if k.parsed != nil {
+		return false
+	}
+	a, b := schemas[left].Fields[k.fields[left]], schemas[right].Fields[k.fields[right]]
+	kinds := []columnar.Kind{schemas[left].Leaves[a.First].Kind, schemas[right].Leaves[b.First].Kind}
+	needsCast := slices.Contains(kinds, columnar.UUID) && slices.Contains(kinds, columnar.String)
+	return !a.Nested && !b.Nested && !needsCast
 }
 
 func (k *joinKey) columns(schemas [2]*columnar.Schema) (columns [2]*expr.Expr) {

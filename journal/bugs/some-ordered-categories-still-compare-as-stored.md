@@ -1,0 +1,19 @@
+# Some ordered categories still compared as stored
+
+`max` and comparisons ignored the order of categories that are numbers, that an earlier job had made a partition column, or that differed between the chunks of a table in memory.
+
+An independent test of the fixes to [column meanings](../meaning-in-the-type.md) found all three.
+
+| Categories | Cause | Fix |
+|---|---|---|
+| Numbers, such as 3 < 2 < 1, in memory | pyarrow writes the order only of text | If they do not ascend, the staged file says that the order is lost. What needs it is refused |
+| Chunks with `lo, hi` and `lo, mid, hi` | pyarrow merged them as `lo, hi, mid` | They get the one order that agrees with all, as in a shuffle. If there is none, the file says that it is lost |
+| A Polars enum in `partition_by` | A partition column is in no Arrow schema | The footer has its values, unless they are sorted. If the files disagree, what needs the order is refused |
+
+Refusing such a table at once was rejected, since most jobs never order by that column.
+
+Our first version made the partition column an enum again in the next output. That would have changed its type between two nights, which then cannot be read together, so it is still written as text.
+
+What stays: a file that pandas wrote with ordered numbers has no trace of their order, and they compare as numbers. A partition by pandas' categories is text, as when pandas writes it.
+
+Shown by `test_the_chunks_of_a_table_give_its_categories_one_order` and the two tests after it in `python/tests/test_meaning_edges.py`.
