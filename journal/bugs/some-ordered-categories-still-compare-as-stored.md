@@ -16,4 +16,4 @@ Our first version made the partition column an enum again in the next output. Th
 
 What stays: a file that pandas wrote with ordered numbers has no trace of their order, and they compare as numbers. A partition by pandas' categories is text, as when pandas writes it.
 
-Shown by `test_the_chunks_of_a_table_give_its_categories_one_order` and the two tests after it in `python/tests/test_meaning_edges.py`.
+Shown by `test_the_chunks_of_a_table_give_its_categories_one_order` and the three tests after it in `python/tests/test_meaning_edges.py`.

@@ -109,6 +109,9 @@ def test_what_a_file_would_change_is_refused(keys):
     for table in wide, duckdb.sql(lapse), duckdb.sql(lapse + ", uuid()"):
         with pytest.raises(lockstep.Refused, match="cannot be written as Parquet"):
             lockstep.join(table, keys, on="k", out="out", **SMALL)
+    for table in wide, wide.with_columns(pl.struct("x")):
+        with pytest.raises(lockstep.Refused, match=r"'x'.*Decimal"):
+            lockstep.join(table, keys, on="k", out="out", **SMALL)
 
 
 @pytest.mark.parametrize("kind", ["VARCHAR", "HUGEINT", "JSON"])

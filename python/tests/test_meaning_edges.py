@@ -270,6 +270,12 @@ def test_an_order_that_no_file_can_keep_refuses_only_what_needs_it(orders):
     assert lockstep.sql("SELECT DISTINCT c FROM t", tables={"t": t}, out="out", **QUIET).rows == len(orders[0])
 
 
+def test_a_lost_order_is_lost_for_an_element_too():
+    t = pa.table({"l": pa.ListArray.from_arrays([0, 1, 2], in_order(2, 1)["c"].chunk(0))})
+    with pytest.raises(lockstep.Refused, match="ordered categories"):
+        lockstep.sql("SELECT max(l[1]) FROM t", tables={"t": t}, out="out", **QUIET)
+
+
 def test_a_partition_by_an_enum_keeps_its_order_for_the_next_job():
     t = pl.DataFrame({"k": [1, 2], "c": pl.Series(["lo", "hi"], dtype=pl.Enum(["lo", "hi"]))})
     lockstep.join(t, t, on="k", how="semi", out="enum", partition_by="c", **QUIET)

@@ -102,9 +102,12 @@ func (c *Column) readPartitionEnum(noted []string) {
 
 // readLostOrder comes after readArrow, which says whether an output can have the column.
 func (c *Column) readLostOrder(w *parsedFooter, t columnar.Type) {
-	if slices.Contains(w.lostOrders, t.Name) {
-		before := c.ordered[""]
-		c.ordered[""] = &orderedPart{file: w.URL(), categories: func() ([]string, error) { return nil, errLostOrder }, chosen: before == nil || before.chosen}
+	if !slices.Contains(w.lostOrders, t.Name) {
+		return
+	}
+	for _, path := range leafPaths(t, "") {
+		before := c.ordered[path]
+		c.ordered[path] = &orderedPart{file: w.URL(), categories: func() ([]string, error) { return nil, errLostOrder }, chosen: before == nil || before.chosen}
 	}
 }
 
