@@ -248,6 +248,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [launcher-that-keeps-a-log-cannot-resume](launcher-that-keeps-a-log-cannot-resume.md): Behind a launcher that passes on no output, an unchanged Python job was refused if the submitter lacked the nodes' libraries, and a changed one got the old answer.
 - [launcher-warning-is-a-kill-for-memory](launcher-warning-is-a-kill-for-memory.md): Under `--launcher`, a warning with the words "memory limit" made any later death of that worker count as a kill for memory, and the third failed the job.
 - [leftover-keeps-the-old-memory](leftover-keeps-the-old-memory.md): A query that was resumed with less memory in a leftover round had its workers killed for their memory, in every rerun.
+- [legacy-calendar-still-misses-computed-dates](legacy-calendar-still-misses-computed-dates.md): An old date in Spark's legacy calendar did not equal the same date if the query had computed that, as in `d = recent - 719162` or `ts = txt::TIMESTAMP`.
 - [legacy-date-misses-a-date-cast-from-text](legacy-date-misses-a-date-cast-from-text.md): `d = txt::DATE` lost rows before 1582 if Spark had written `d` in its legacy calendar.
 - [libraries-own-writers-lose-what-pyarrow-kept](libraries-own-writers-lose-what-pyarrow-kept.md): Letting Polars and DuckDB write a table in memory shifted a joined relation's columns, and brought six more regressions, none of which was released.
 - [library-changes-unseen-in-mid-job](library-changes-unseen-in-mid-job.md): A Python job committed rounds of two versions of a library, if a new copy hid the old one, or if a file with hard links was edited and put back within a round.
@@ -504,6 +505,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [small-sort-after-a-broadcast-cannot-spill](small-sort-after-a-broadcast-cannot-spill.md): A sort above a join failed with "no room for the values of one group or one row" if both had far more rows than the planner expected.
 - [small-wrong-verdicts](small-wrong-verdicts.md): Three commands ended with the wrong status.
 - [some-of-pythons-surroundings-are-not-compared](some-of-pythons-surroundings-are-not-compared.md): A Python job gives an old or mixed answer with status 0 if its nodes' Pythons differ, a system's C library changes, or a plugin is added that it finds by `entry_points()` with no group.
+- [some-ordered-categories-still-compare-as-stored](some-ordered-categories-still-compare-as-stored.md): `max` and comparisons ignored the order of categories that are numbers, that an earlier job had made a partition column, or that differed between the chunks of a table in memory.
 - [sort-after-a-growing-join-kills-workers](sort-after-a-growing-join-kills-workers.md): A sort drew nearly every row into its sample when the join below it was badly underestimated, and that killed small workers.
 - [sort-cannot-divide-a-rare-key-of-wide-rows](sort-cannot-divide-a-rare-key-of-wide-rows.md): A spilling sort failed on a key that had few rows but many bytes.
 - [sorted-arrow-table-gets-other-keys](sorted-arrow-table-gets-other-keys.md): A pyarrow table whose named range index was only in pandas' metadata got a column made up from that range, even after its rows had been sorted.
@@ -593,6 +595,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
 - [usurped-job-goes-back](usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
+- [uuid-of-a-relation-is-refused-beside-text](uuid-of-a-relation-is-refused-beside-text.md): Once a DuckDB relation kept its UUIDs, they could no longer be joined with text, or committed to a table's string column.
 - [vacuum-during-a-commit](vacuum-during-a-commit.md): If a vacuum removed a job's file between the reading of its footer and the commit, the call succeeded and the table could not be read.
 - [vacuumed-table-is-refused](vacuumed-table-is-refused.md): Once a vacuum had removed a dead file that Lockstep wrote, Lockstep refused to read the table.
 - [verify-calls-a-right-geometry-wrong](verify-calls-a-right-geometry-wrong.md): `verify --rows-only` called another engine's right output wrong if it had a column of geometries.
