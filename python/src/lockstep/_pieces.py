@@ -76,7 +76,7 @@ def _of_polars(frame: polars.DataFrame) -> pa.Table:
     for name, kind in frame.schema.items():
         if kind.is_object():
             raise Refused(f"column {name!r} holds Python objects: convert or drop it")
-        if re.search(r"\bU?Int128\b(?!')", str(kind)):
+        if "Int128" in re.sub(r"""("[^"]*"|'[^']*')""", "", str(kind)):  # Names and categories are in quotes.
             raise Refused(f"column {name!r} has integers of 128 bits, which cannot be written as Parquet: cast them to Decimal")
     # Its files have these types, where its stream has views. Each chunk would get a dictionary of its own.
     return frame.rechunk().to_arrow(compat_level=polars.CompatLevel.oldest())
