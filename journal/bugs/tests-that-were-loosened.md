@@ -19,3 +19,6 @@ Several tests had been given easier work or an excuse after they failed, and one
 - One leftover round for each victim is what the documents promise.
 - `make fuzz` passes over only [a race in Go](fuzz-fails-at-its-time-limit.md), which a test pins down.
 - Tests skip a server that lacks what they test: LocalStack checks no signature, only versitygw keeps parts as plain files, and only MinIO enforces policies.
+
+**Round 8 depended on the machine.** A throttle is a share of a core, so a faster core makes its victim less slow. At 0.01 cores it went in rounds 4 to 7. At 0.014, as if the machine were that much faster, it went in rounds 6 to 8, and at 0.02 in 13 and 16.
+Each round of that program now takes a worker at least 55 ms of CPU time, which is about what it took on our loaded machine. It then went in rounds 4 to 6 in 20 runs, and in 5 to 7 in six more whose own work was taken out. The bound is still round 8.
