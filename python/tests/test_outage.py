@@ -1,4 +1,5 @@
 import socket
+import sqlite3
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -6,6 +7,9 @@ import pyarrow.dataset
 import pyarrow.fs
 import pytest
 from deltalake import write_deltalake
+from lakes import Iceberg
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.catalog.sql import SqlCatalog
 
 import lockstep
 from lockstep import _dataset, _delta, _storage, _tables
@@ -13,11 +17,12 @@ from lockstep import _dataset, _delta, _storage, _tables
 
 @pytest.fixture
 def store(monkeypatch):
-    """A store that answers every request with its `status`."""
+    """A store that answers every request with its `status`, or for 0 drops the connection."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
-            self.send_error(self.server.status)
+            if self.server.status:
+                self.send_error(self.server.status)
 
         do_HEAD = do_GET
 
@@ -95,3 +100,24 @@ def test_a_region_that_cannot_be_asked_for_does_not_refuse_a_job(monkeypatch):
     monkeypatch.setattr(pyarrow.fs, "resolve_s3_region", resolve)
     with pytest.raises(lockstep.Failed, match="cannot reach"):
         _storage.read_schemas(["s3://bucket/0.parquet"])
+
+
+@pytest.mark.parametrize("status", [0, 408, 429, 500, 503, 403, 404, 501])
+def test_a_catalog_refuses_a_commit_only_by_an_answer_that_will_last(store, keys, monkeypatch, status):
+    store.status, table = status, Iceberg().create(pyarrow.schema({"k": pyarrow.int64()}))
+    monkeypatch.setattr(RestCatalog, "_fetch_config", lambda _: None)
+    monkeypatch.setattr(RestCatalog, "_check_endpoint", lambda *_: None)
+    monkeypatch.setattr(RestCatalog, "_namespace_separator", ".", raising=False)
+    table.catalog = RestCatalog("rest", uri=f"http://127.0.0.1:{store.server_port}")
+    with pytest.raises(lockstep.Refused if status in (403, 404, 501) else lockstep.Failed, match="cannot load"):
+        lockstep.join(keys, keys, on="k", out=table)
+
+
+def test_a_locked_catalog_does_not_refuse_a_commit(keys):
+    table = Iceberg().create(pyarrow.schema({"k": pyarrow.int64()}))
+    table.catalog = SqlCatalog("lab", uri="sqlite:///catalog.db?timeout=0")
+    other = sqlite3.connect("catalog.db")
+    other.execute("BEGIN EXCLUSIVE")
+    with pytest.raises(lockstep.Failed, match="locked"):
+        lockstep.join(keys, keys, on="k", out=table)
+    other.close()

@@ -85,6 +85,20 @@ func TestACopyThatKeepsAUniqueNameIsRefused(t *testing.T) {
 	c.joins(c.at(""), c.read("hive_partitioning = true", "*/*.parquet"))
 }
 
+func TestACopyWithAUniqueNameIsRefusedInAnyFolder(t *testing.T) {
+	c := newTableTrial(t, false)
+	const name = "6f1c2b9e3a474d0c9b550e8f7a1d2c34-0.parquet"
+	c.put("night/1/"+name, "i AS k")
+	for _, added := range []string{"", "backup/1/", "old/2/", "night/1/backup/old/", "backup/copy_of_"} {
+		c.put(added+name, "i AS k")
+		c.bothRefuse(c.at(""), c.Left+"/"+added+name, "is a copy of")
+		must(t, os.Remove(c.Left+"/"+added+name))
+	}
+	c.put("night/20/"+name, "i AS k")
+	c.put("other/1/"+name, "49 - i AS k")
+	c.joins(c.at(""), "SELECT k FROM range(50) t(k), range(3)")
+}
+
 func TestFilesThatAreAlikeOnlyInBytesOrOnlyInNameAreRead(t *testing.T) {
 	c := newTableTrial(t, false)
 	names := []string{"c=York/a.parquet", "c=York/b.parquet", "c=York/ab.parquet", "c=York/a1.parquet", "c=York/a_1.parquet", "c=York/a-0-1.parquet",

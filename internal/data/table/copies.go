@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"path"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -19,6 +20,8 @@ var (
 	numbering = re(`^([-_.]\d+|_copy_\d+)+$`)
 	// uniqueName matches a file's name that no writer would make twice.
 	uniqueName = re(uuid + `|[0-9a-f]{16}`)
+	// digitRun is all that differs in a series of folders, such as days. pyarrow gives each a file of the same name.
+	digitRun = re(`\d+`)
 )
 
 // checkCopies refuses a file that was found, if it has the bytes of another and a name made from the other's.
@@ -29,28 +32,57 @@ func checkCopies(ctx context.Context, s *stores, files []File, footers []*parque
 		footer uint64
 	}
 	twins, places := map[twin]int{}, make(map[string]int, len(files))
+	// A unique name is sought in every folder of its partition, and one file stands for the folders that are a series.
+	type namesake struct {
+		twin
+		name string
+	}
+	namesakes, series := map[namesake][]int{}, map[int]string{}
 	twinOf := func(i int) twin { return twin{files[i].Size, footers[i].FooterHash} }
 	for i, f := range files {
 		twins[twinOf(i)]++
 		places[f.URL] = i
 	}
 	for i, f := range files {
+		if twins[twinOf(i)] > 1 && uniqueName.MatchString(path.Base(f.URL)) {
+			key := namesake{twinOf(i), withoutFolders(f.URL)}
+			series[i] = digitRun.ReplaceAllString(path.Dir(f.URL), "0")
+			if !slices.ContainsFunc(namesakes[key], func(at int) bool { return series[at] == series[i] }) {
+				namesakes[key] = append(namesakes[key], i)
+			}
+		}
+	}
+	for i, f := range files {
 		if f.named || footers[i].Rows == 0 || twins[twinOf(i)] == 1 {
 			continue
 		}
-		for url := range originalsOf(f.URL) {
-			at, exists := places[url]
-			if !exists || twinOf(at) != twinOf(i) {
-				continue
+		var suspects []int
+		for _, url := range slices.AppendSeq([]string{f.URL}, originalsOf(f.URL)) {
+			if at, exists := places[url]; exists && url != f.URL && twinOf(at) == twinOf(i) {
+				suspects = append(suspects, at)
 			}
+			for _, at := range namesakes[namesake{twinOf(i), withoutFolders(url)}] {
+				isOriginal := path.Base(url) == path.Base(f.URL) && len(f.URL) < len(files[at].URL) && !files[at].named // The other's turn will come.
+				if series[at] != series[i] && !isOriginal {
+					suspects = append(suspects, at)
+				}
+			}
+		}
+		for _, at := range suspects {
 			if same, err := s.sameBytes(ctx, f, files[at]); err != nil {
 				return err
 			} else if same {
-				return fmt.Errorf("%s is a copy of %s, by its name and its bytes, and would double those rows: remove it, or name each of the table's files in an @FILE", f.URL, url)
+				return fmt.Errorf("%s is a copy of %s, by its name and its bytes, and would double those rows: remove it, or name each of the table's files in an @FILE", f.URL, files[at].URL)
 			}
 		}
 	}
 	return nil
+}
+
+// withoutFolders returns a file's partitions and its name.
+func withoutFolders(url string) string {
+	steps := slices.DeleteFunc(strings.Split(path.Dir(url), "/"), func(step string) bool { return !strings.Contains(step, "=") })
+	return strings.Join(append(steps, path.Base(url)), "/")
 }
 
 // originalsOf yields the URLs that become url if words are added to one name: at its end, before
@@ -75,7 +107,7 @@ func originalsOf(url string) iter.Seq[string] {
 					}
 				}
 			}
-			if isUnique && !cutsOfUnique(name, start+len(name) == len(url), without) {
+			if isUnique && start+len(name) == len(url) && !cutsOfUnique(name, without) {
 				return
 			}
 			start += len(name) + 1
@@ -83,12 +115,9 @@ func originalsOf(url string) iter.Seq[string] {
 	}
 }
 
-// cutsOfUnique yields what else may have been added to the path of a file with a unique name: a whole directory, any
-// prefix, or letters before a suffix. Among plain names, such as a.parquet and ab.parquet, those would prove nothing.
-func cutsOfUnique(name string, isFile bool, yield func(from, to int) bool) bool {
-	if !isFile {
-		return strings.Contains(name, "=") || yield(0, len(name)+1)
-	}
+// cutsOfUnique yields what else may have been added to a file's unique name: any prefix, or letters before a suffix.
+// Among plain names, such as a.parquet and ab.parquet, those would prove nothing.
+func cutsOfUnique(name string, yield func(from, to int) bool) bool {
 	for from, r := range name {
 		added, _, _ := strings.Cut(name[from:], ".")
 		// Digits alone are a writer's numbering.

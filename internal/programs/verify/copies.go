@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,7 +17,9 @@ var (
 	// ownNumber is what a writer adds to the name of one of a table's files, for the next.
 	ownNumber = regexp.MustCompile(`^((_copy_|[._-])\d+)+$`)
 	// randomID is in the names that a writer gives to one file only.
-	randomID = regexp.MustCompile(`[0-9a-f]{16}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
+	randomID  = regexp.MustCompile(`[0-9a-f]{16}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
+	valueStep = regexp.MustCompile(`[^/]*=[^/]*`)
+	anyNumber = regexp.MustCompile(`\d+`)
 )
 
 // shorterNames returns what a file or a directory may have been called before it was copied.
@@ -74,8 +77,6 @@ func (s *stores) checkCopies(ctx context.Context, files []inputFile, found []*de
 			names := shorterNames(step)
 			if hasID && at == len(steps)-1 {
 				names = append(names, namesWithin(step)...)
-			} else if hasID {
-				urls = append(urls, strings.Join(slices.Concat(steps[:at], steps[at+1:]), "/"))
 			}
 			for _, steps[at] = range names {
 				urls = append(urls, strings.Join(steps, "/"))
@@ -85,6 +86,50 @@ func (s *stores) checkCopies(ctx context.Context, files []inputFile, found []*de
 		for _, url := range urls {
 			if original, exists := alike[url]; exists {
 				if err := s.checkDiffers(ctx, f, original); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return s.checkOtherFolders(ctx, files, found)
+}
+
+// checkOtherFolders seeks the original of a file with a random name in all of its partition.
+// Folders that differ only in numbers are passed over, since a writer may give each of those a file of one name.
+func (s *stores) checkOtherFolders(ctx context.Context, files []inputFile, found []*description) error {
+	type identity struct {
+		size            int64
+		tail            uint64
+		partition, name string
+	}
+	as := func(i int, name string) identity {
+		return identity{files[i].Object.Size, found[i].tailHash, path.Join(valueStep.FindAllString(path.Dir(files[i].url), -1)...), name}
+	}
+	shape := func(f inputFile) string { return anyNumber.ReplaceAllString(path.Dir(f.url), "0") }
+	byShape := map[identity]map[string]inputFile{}
+	var unnamed []int
+	for i, f := range files {
+		if name := path.Base(f.url); found[i].rows > 0 && randomID.MatchString(name) {
+			id := as(i, name)
+			if byShape[id] == nil {
+				byShape[id] = map[string]inputFile{}
+			}
+			byShape[id][shape(f)] = f
+			if f.below != "" {
+				unnamed = append(unnamed, i)
+			}
+		}
+	}
+	for _, i := range unnamed {
+		name, own := path.Base(files[i].url), shape(files[i])
+		id := as(i, name)
+		for _, id.name = range slices.Concat([]string{name}, shorterNames(name), namesWithin(name)) {
+			for other, original := range byShape[id] {
+				// Of two with one name, the one with the longer path is called the copy.
+				if other == own || id.name == name && original.below != "" && len(original.url) > len(files[i].url) {
+					continue
+				}
+				if err := s.checkDiffers(ctx, files[i], original); err != nil {
 					return err
 				}
 			}

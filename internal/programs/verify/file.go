@@ -15,6 +15,7 @@ type scanner struct {
 	readBuffer
 	footer
 	footerBytes int64
+	tailHash    uint64 // of the file's last bytes
 	fields      []node
 	leaves      []leaf
 

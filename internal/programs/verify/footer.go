@@ -9,6 +9,7 @@ import (
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+	"github.com/zeebo/xxh3"
 )
 
 // A Parquet file begins and ends with one of these.
@@ -83,7 +84,7 @@ func (s *scanner) readFooter() (footer, error) {
 		return f, errors.New("it does not end in a Parquet footer, so it is cut short, encrypted or not Parquet")
 	}
 	length := int64(binary.LittleEndian.Uint32(tail[len(tail)-trailer:]))
-	s.footerBytes = length
+	s.footerBytes, s.tailHash = length, xxh3.Hash(tail)
 	read := func() error { return s.decodeFooter(&f, size-trailer-length, length) }
 	if length <= s.ahead || length > size {
 		err = read()

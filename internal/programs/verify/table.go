@@ -170,6 +170,7 @@ type description struct {
 	// contradicted are the partition values for which the statistics show other values in a column of the same name.
 	contradicted []partitionValue
 	footerBytes  int64
+	tailHash     uint64
 	signs        map[string]bool
 	recorded     []node
 }
@@ -182,7 +183,7 @@ func (s *stores) describe(ctx context.Context, sc *scanner, f inputFile) (*descr
 	}
 	var d *description
 	err = sc.withFile(ctx, opened, f.Object, func() error {
-		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields(), slices.DeleteFunc(slices.Clone(f.Partition), sc.mayHoldOnly), sc.footerBytes, sc.signs(), sc.recordedPartitions()}
+		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields(), slices.DeleteFunc(slices.Clone(f.Partition), sc.mayHoldOnly), sc.footerBytes, sc.tailHash, sc.signs(), sc.recordedPartitions()}
 		first := 0
 		for i, field := range d.fields {
 			d.fields[i], first = sc.markEmpty(field, first), first+field.leafCount()

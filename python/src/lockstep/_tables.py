@@ -91,7 +91,8 @@ def _lines(table: Any) -> list[str]:
 
 
 def _is(table: object, module: str, name: str) -> bool:
-    return module in sys.modules and isinstance(table, getattr(sys.modules[module], name))
+    """Imports nothing. The class is also missing while another thread is importing its module."""
+    return isinstance(table, getattr(sys.modules.get(module), name, ()))
 
 
 def _file_lines(files: object) -> list[str]:

@@ -1,0 +1,17 @@
+# A copy in a sibling folder doubled rows
+
+A file with a unique name was read twice if it had been copied from `night/` to `backup/`, or two folders down.
+
+**Found by.** An independent test of the fixes to listings. Release 08eb69c1 has the bug too.
+
+**Cause.** [The last fix](copy-under-its-own-name-doubles-rows.md) sought the original only without one of the copy's directories.
+
+**Fix.** A unique name is sought in every folder with the same `name=value` steps. The bytes must still be equal. `verify` has the rule in its own code.
+
+**What was weighed.** pyarrow's `write_dataset` gives every partition a file of one name, and by default names the folders by their values alone, such as `2026/` and `2027/`. Two of those can have equal rows. So folders that differ only in numbers are still read, and a copy from `night1/` to `night2/` is not seen. Such partitions with words for values are refused if their files are equal, and can be given as a dataset or a list.
+
+**A wrong try.** The first version accused whichever file was listed first, and so told the user to remove the original. It now names the one with the longer path.
+
+**Cost.** Only files that agree with another in size and footer are read.
+
+**Test.** `TestACopyWithAUniqueNameIsRefusedInAnyFolder`.
