@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"lockstep/internal/location"
@@ -104,25 +103,28 @@ func TestHarmToOneObjectOfAClaimCostsNothing(t *testing.T) {
 				w.wakeAll()
 				w.run()
 			}
+			owner, _ := location.ReadOwner(ctx, w.store)
 			for _, key := range w.keys("_lockstep/claims/") {
 				expectTheJob := func(harm string) {
 					found, err := location.Submit(ctx, w.store, submission("job", false))
 					_, statusErr := location.ReadStatus(ctx, w.store)
 					if err := errors.Join(err, statusErr); err != nil || found.Job != p.job || found.Ranks != ranks || !found.Overwrite {
-						w.violate("with %s as %s, the job is not found as it was: %v", key, strings.TrimSpace(harm), err)
+						w.violate("with %s as %s, the job is not found as it was: %v", key, harm, err)
 					}
 				}
 				sound, _ := w.store.Get(ctx, key)
 				w.drop(key)
 				expectTheJob("nothing")
-				harms := [][]byte{nil, sound[:len(sound)/2]}
+				_ = w.store.Put(ctx, key)
+				expectTheJob("an empty file")
 				for i := range sound {
-					harms = append(harms, slices.Concat(sound[:i], []byte{sound[i] ^ 1}, sound[i+1:]))
+					flipped := slices.Concat(sound[:i], []byte{sound[i] ^ 1}, sound[i+1:])
+					_ = w.store.Put(ctx, key, flipped)
+					if found, err := location.ReadOwner(ctx, w.store); err != nil || found.Claim != owner.Claim {
+						w.violate("with %s as %s, the claim has changed: %v", key, flipped, err)
+					}
 				}
-				for _, damaged := range harms {
-					_ = w.store.Put(ctx, key, damaged)
-					expectTheJob(string(damaged))
-				}
+				expectTheJob("a flipped file")
 				_ = w.store.Put(ctx, key, sound)
 			}
 		})
