@@ -41,8 +41,11 @@ func (j *job) sides() (names, filters [2]string) {
 func (j *job) operands() (both [2]string) {
 	names, filters := j.sides()
 	for i, alias := range []string{" l", " r"} {
+		if j.twice && j.first && names[i] == "large" {
+			names[i] = "(SELECT large.* FROM large FULL JOIN (SELECT id AS again FROM small) a ON g * 9 = again)"
+		}
 		if both[i] = names[i] + alias; filters[i] != "" {
-			both[i] = fmt.Sprintf("(SELECT * FROM %s WHERE %s)%s", names[i], filters[i], alias)
+			both[i] = fmt.Sprintf("(SELECT * FROM %s t WHERE %s)%s", names[i], filters[i], alias)
 		}
 	}
 	return both
@@ -86,7 +89,7 @@ func (j *job) unsorted() string {
 		large, small = small, large
 	}
 	switch {
-	case j.twice:
+	case j.twice && !j.first:
 		return fmt.Sprintf("SELECT j.*, again.id AS again FROM (%s) j FULL JOIN (SELECT id FROM small) again ON coalesce(j.g, 1) * 9 = again.id", j.joined())
 	case j.aim == earlyGrouping:
 		return fmt.Sprintf("SELECT id%s AS id, count(*) AS n, sum(g%s)::BIGINT AS total, min(id%[2]s) AS least, max(id%[2]s) AS most, count(g%[2]s) AS known FROM (%s) j GROUP BY 1", small, large, j.joined())

@@ -47,16 +47,23 @@ type faults struct {
 	due      map[lockstep.Rank]mishap // in the round last planned
 	// So many are left, so that the job ends, and stays within the coordinator's own limits.
 	rounds, stops, losses, newPlans, shortages int
+	epoch                                      int // the last that was given some more
 }
+
+// afflictedSteps is enough to reach the parts of a spilled join.
+const afflictedSteps = 6
 
 // afflict returns a program whose runs on some platform have the faults.
 func (f *faults) afflict(program lockstep.Program, platform *lockstep.InProcess) lockstep.Program {
-	f.platform = platform
+	f.platform, f.newPlans = platform, 2
 	afflicted := program
 	afflicted.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		void, err := f.afterRound(s)
 		if err != nil {
 			return nil, err
+		}
+		if f.job.smallRounds {
+			s.ReplayBuffer = 16 * plan.KiB
 		}
 		next, err := program.Plan(ctx, s)
 		if err == nil {
@@ -66,6 +73,9 @@ func (f *faults) afflict(program lockstep.Program, platform *lockstep.InProcess)
 		return next, err
 	}
 	afflicted.Replan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		f.mu.Lock()
+		s.Crashed = oneIn(f.random, 4)
+		f.mu.Unlock()
 		next, err := program.Replan(ctx, s)
 		if err == nil {
 			f.beforeRound(next)
@@ -104,15 +114,23 @@ func (f *faults) afterRound(s *lockstep.Saved) (void []string, _ error) {
 	return void, nil
 }
 
-// force returns a report of too little room, if the job's aim needs one. Tables can cause that only by
+// force returns a report of too little room, if the job's aim needs one, and now and then if not. Tables can cause that only by
 // deceiving the planner, and then in their first round. This way it comes in any.
 func (f *faults) force(s *lockstep.Saved) *plan.Result {
 	task := taskOf(s.Plan.Common)
 	mayBeLast := has(task, plan.Deciding) || f.job.isSQL
-	if f.shortages == 0 || task.Query.Sets[flow.Own].Buckets == 0 || len(task.Work) == 0 || has(task, plan.Sampling) || f.probes.took(f.aim) || !mayBeLast && oneIn(f.random, 2) {
+	if f.shortages == 0 || task.Query.Sets[flow.Own].Buckets == 0 || len(task.Work) == 0 || has(task, plan.Sampling) {
 		return nil
 	}
-	switch aim := f.aim.path; {
+	aim := f.aim.path
+	if f.probes.took(f.aim) {
+		if aim = oneOf(f.random, spill, fallBack); !oneIn(f.random, 16) {
+			return nil
+		}
+	} else if !mayBeLast && oneIn(f.random, 2) {
+		return nil
+	}
+	switch {
 	case aim == fallBack && has(task, plan.Scanning):
 		f.shortages--
 		return &plan.Result{Left: plan.Unanswered, Refused: true}
@@ -144,7 +162,12 @@ func (f *faults) beforeRound(next *lockstep.Plan) {
 		task.LostLimit = 200 * time.Millisecond
 	}
 	next.Common = must(exactjson.Marshal(task))
-	f.rounds--
+	if f.rounds--; task.Epoch > f.epoch && task.Epoch <= afflictedSteps {
+		f.epoch, f.rounds, f.stops, f.losses = task.Epoch, max(f.rounds, 4), max(f.stops, 1), max(f.losses, 1)
+	}
+	if next.Retry && f.rounds > 0 && oneIn(f.random, 3) { // One recovery meets another.
+		f.due[0] = stopsTheJob
+	}
 	for n := oneOf(f.random, 0, 0, 1, 1, 1, 2); n > 0 && f.rounds > 0; n-- {
 		m := oneOf(f.random, comesLate, comesLate, comesLate, diesOnTheWay, diesAtTheEnd, losesAnObject, losesAnObject, stopsTheJob, stopsTheJob)
 		f.due[lockstep.Rank(f.random.IntN(len(next.Shares)))] = m

@@ -28,9 +28,9 @@ type job struct {
 	how, then   kind
 	largeIsLeft bool
 	isSQL       bool
-	// These are for SQL. twice joins the result with the large table again, by a right join, in the same step.
-	condition, twice bool
-	limit            int
+	// These are for SQL. twice adds a full join, so that a step with a broadcast has buckets too. It comes second, unless first is set.
+	condition, twice, first bool
+	limit                   int
 	// largeWhere and smallWhere are filters.
 	largeWhere, smallWhere string
 
@@ -39,8 +39,8 @@ type job struct {
 	compress  join.Compression
 	ranks     int
 	memory    int64
-	// tinyBuffers gives a few rows many batches, pages and pieces, as a large job has.
-	tinyBuffers bool
+	// tinyBuffers gives a few rows many batches, pages and pieces, as a large job has. smallRounds may give a table several passes.
+	tinyBuffers, smallRounds bool
 }
 
 // scarce leaves a worker's sets the least room that there is, 1 MiB, and its readers under half of that.
@@ -51,7 +51,7 @@ func drawJob(r *rand.Rand, aim route) *job {
 	j := &job{
 		aim: aim.path, how: aim.kind, largeIsLeft: oneIn(r, 2), isSQL: oneIn(r, 2), condition: oneIn(r, 4),
 		plan: oneOf(r, join.PlanLookup, join.PlanShuffle), minRounds: 1 + r.IntN(3), compress: oneOf(r, join.CompressOn, join.CompressOff),
-		ranks: oneOf(r, 3, 4, 4, 5), memory: oneOf[int64](r, 128*plan.MiB, plan.GiB), tinyBuffers: oneIn(r, 2),
+		ranks: oneOf(r, 3, 4, 4, 5), memory: oneOf[int64](r, 128*plan.MiB, plan.GiB), tinyBuffers: oneIn(r, 2), smallRounds: oneIn(r, 4),
 		large: table{rows: 2048 * (6 + r.IntN(10)), groupRows: oneOf(r, 2048, 4096), files: oneOf(r, 1, 1, 4), others: texts(r.IntN(2))},
 		small: table{rows: 6000 + r.IntN(3000), groupRows: 2048, files: oneOf(r, 1, 3), others: texts(r.IntN(2))},
 	}
@@ -142,11 +142,12 @@ func (j *job) shape(r *rand.Rand) {
 		if j.twice = j.how != "" && !oneIn(r, 4); j.how == "" {
 			j.how = oneOf(r, inner, left, right, semi, anti)
 		}
+		j.first = oneIn(r, 2) || j.how == full
 		j.isSQL, j.largeIsLeft, j.condition = true, j.how != right, j.condition || j.how == full
 	case spill:
 		if oneIn(r, 2) { // Otherwise it comes as a surprise.
-			j.memory, j.small.others, j.large.others = scarce, texts(12), texts(6)
-			j.large.rows = min(j.large.rows, 30_000)
+			j.memory, j.small.others, j.large.others = scarce, texts(12), texts(10)
+			j.ranks, j.small.rows, j.large.rows = 3, 14_000, 20_000
 		}
 	case fallBack:
 		if j.plan, j.condition = join.PlanLookup, j.condition && j.how == inner; j.isSQL {

@@ -71,6 +71,7 @@ func TestRarePathsAreExactWhateverBefallsThem(t *testing.T) {
 	}
 	const laps, jobsInALap = 20, 16 // for each route that lacks a pair
 	for lap := 0; lap < laps && len(ran.missing()) > 0 && !t.Failed(); lap++ {
+		fmt.Printf("after %d jobs, these pairs have yet to run: %v\n", jobs, ran.missing())
 		lacking := map[route]bool{}
 		for _, p := range ran.missing() {
 			lacking[p.route] = true
@@ -93,7 +94,7 @@ func try(t *testing.T, seed int, aim route) map[pair]bool {
 	p := &probes{job: j, steps: map[string]*step{}, rounds: map[int]*step{}}
 	f := &faults{
 		job: j, aim: aim, probes: p, out: filepath.Join(dir, "out"), random: rand.New(rand.NewPCG(uint64(seed), 1)),
-		rounds: 14, stops: 2, losses: 2, newPlans: 1, shortages: 5,
+		rounds: 14, stops: 2, losses: 2, shortages: 5,
 	}
 	program, args := j.program(dir)
 	run := lockstep.Job{Args: args, Out: f.out, Workers: j.ranks, Memory: j.memory, Events: p}
@@ -127,7 +128,7 @@ func finish(ctx context.Context, r *rand.Rand, run lockstep.Job, program lockste
 		f.probes.note("%d workers of %d MiB, %s %s", run.Workers, run.Memory/plan.MiB, run.Exchange, run.Topology)
 		switch result, err := lockstep.Run(ctx, run); {
 		case strings.Contains(fmt.Sprint(err), errStopped.Error()):
-			run.Workers, run.Memory = oneOf(r, run.Workers, 1, 2, 3, 5, 7, 9), oneOf(r, run.Memory, run.Memory, scarce, 64*plan.MiB, 2*plan.GiB)
+			run.Workers, run.Memory = oneOf(r, run.Workers, 1, 2, 3, 5, 7, 9), oneOf(r, run.Memory, scarce, 64*plan.MiB, 256*plan.MiB, 2*plan.GiB)
 		case strings.Contains(fmt.Sprint(err), parquet.ErrLargePages.Error()) && run.Memory == scarce: // The job rightly asks for more.
 			run.Memory = 128 * plan.MiB
 		default:

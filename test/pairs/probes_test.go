@@ -158,7 +158,7 @@ func (p *probes) readQuery(s *step, q *plan.Query) {
 		if len(lookups) == 0 {
 			continue
 		}
-		isBroadcast := lookups[0].Broadcast != nil
+		isBroadcast := slices.ContainsFunc(lookups, func(set *plan.Set) bool { return set.Broadcast != nil })
 		mark(s.kinds, p.job.how, isBroadcast || !p.job.twice)
 		mark(s.paths, broadcast, isBroadcast)
 		mark(s.paths, sifting, isBroadcast && len(lookups) > 1 && !p.job.twice) // The text has one join.
