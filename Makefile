@@ -251,6 +251,11 @@ fuzz:
 known: $(VENV)/pytest
 	cd test && $(GO_TEST) ./known -slow -parallel 4
 
+# The engine's rare paths with each way to recover, until every possible pair has run: see journal/rare-paths-meet.md.
+.PHONY: pairs
+pairs:
+	cd test/pairs && $(GO_TEST) -timeout 3h -parallel 24 -every-pair -seeds 630 -seed $$(date +%s)000 $(FLAGS)
+
 # Breaks each promise on purpose, and says which tests notice.
 .PHONY: mutants
 mutants:
