@@ -8,6 +8,8 @@ A commit to an Iceberg table with 1,024 buckets wrote about as many files as row
 
 **Cause.** When there are too many files, the rest is sorted by the transform's source column and not by its value (`Fit.Dividing`). That brings no bucket together, and each small round writes to all of them.
 
-**Open.** No fix has been tried yet.
+**Fix.** The sort's key is the transform's value. `expr.Partition` casts the column to the table's type and calls the code that names the directories, so the two cannot disagree.
 
-**Test.** [Its script](../../test/known/testdata/slow/bucketed-table-gets-a-flood-of-files.py) is expected to fail. `make known` runs it.
+**Cost.** The transform is computed for the sort as well as for the write. That was not measured.
+
+**Test.** `test_a_sorted_query_in_a_table_goes_by_the_transforms_value` uses the same keys through `ORDER BY`, which takes seconds. The review's job, with 1,024 buckets in 64 MiB, was also run again and passed.

@@ -17,8 +17,8 @@ type Fit struct {
 	Schema *columnar.Schema
 	// Names has, for each field of the result, its name in the files.
 	Names []string
-	// Dividing has the fields of the result that decide a row's partition.
-	Dividing []int
+	// Dividing has what decides a row's partition.
+	Dividing []Divider
 
 	result, table *columnar.Schema
 	origins       []origin // by leaf of the table
@@ -68,8 +68,8 @@ func New(result *columnar.Schema, description string) (*Fit, error) {
 			return nil, err
 		}
 		f.partitions, written = append(f.partitions, one), append(written, column{Name: directory(i), Type: one.gives})
-		if places[field] >= 0 && !slices.Contains(f.Dividing, places[field]) {
-			f.Dividing = append(f.Dividing, places[field])
+		if places[field] >= 0 {
+			f.Dividing = append(f.Dividing, Divider{places[field], f.table.Fields[field], p.Transform, p.By})
 		}
 	}
 	for field, c := range t.Columns {

@@ -35,6 +35,20 @@ const (
 
 var plainText = regexp.MustCompile(`^[\w.-]*$`)
 
+// A Divider is one of a table's partitions, for the Field of a result that becomes the table's column Stored.
+type Divider struct {
+	Field     int
+	Stored    columnar.Field
+	Transform string
+	By        int64
+}
+
+// Transform returns what appends the partition of a field's value, and reports whether it has one. It is nil if the type has none.
+func Transform(field columnar.Field, name string, by int64) func(dst, value []byte) ([]byte, bool) {
+	bound, _ := partition{Transform: name, By: by}.bind(columnar.SchemaOf(field), 0)
+	return bound.apply
+}
+
 type partitioner struct {
 	leaf  int    // of the table
 	gives string // long or string

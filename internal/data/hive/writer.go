@@ -28,6 +28,8 @@ type Options struct {
 	Room, Streams int
 	// MaySort says that the caller can have the rows sorted by partition, if it gets ErrScattered.
 	MaySort bool
+	// Sorted says that the rows come from a sort, which may give one rank all the small partitions, and no other rank any.
+	Sorted bool
 }
 
 // ErrScattered says that rows of so many partitions come in no order that their files are too many.
@@ -104,7 +106,11 @@ func (w *Writer) partitionOf(b *columnar.Batch, row int) (*partition, error) {
 	w.known.Lock()
 	defer w.known.Unlock()
 	if w.partitions[directory] == nil {
-		if most := min(mostValues, mostFiles/w.round.Ranks()); len(w.partitions) >= most {
+		most := min(mostValues, mostFiles/w.round.Ranks())
+		if w.options.Sorted {
+			most = mostFiles
+		}
+		if len(w.partitions) >= most {
 			return nil, lockstep.Fatal(fmt.Errorf("the partition columns have too many values: one worker has met over %d, such as %s, "+
 				"and each would need a file from every worker: partition by columns with fewer values, and give --overwrite", most, directory))
 		}

@@ -141,3 +141,27 @@ func TestRowsThatMayBeSortedAreBeforeTheirFilesFillAWorkerOrACheckpoint(t *testi
 		t.Error(err)
 	}
 }
+
+func TestASortMayGiveOneRankAllThePartitions(t *testing.T) {
+	schema := columnar.Flat(columnar.Spec{Name: "p", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8})
+	layout, err := NewLayout(schema, []string{"p"})
+	ct.Check(t, err)
+	b := columnar.NewBatch(schema)
+	for value := range int64(mostValues + 1) {
+		columnar.AppendValue(&b.Columns[0], value)
+	}
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		for _, sorted := range []bool{false, true} {
+			w, err := NewWriter(ctx, r, layout, Options{Streams: 1, Sorted: sorted}), error(nil)
+			for row := 0; row <= mostValues && err == nil; row++ {
+				_, err = w.partitionOf(b, row)
+			}
+			if (err == nil) != sorted {
+				t.Errorf("sorted is %v, and the error %v", sorted, err)
+			}
+		}
+		return nil
+	}
+	_, err = locksteptest.Run(t, lockstep.Program{Name: "tail", Step: step}, locksteptest.Options{Ranks: 1}).Wait()
+	ct.Check(t, err)
+}

@@ -262,6 +262,8 @@ func operationOf(e *Expr) operation {
 		return caster(first, e.Type)
 	case e.Op == OpKey:
 		return keyOperation
+	case e.Op == OpPartition:
+		return partitioner(e)
 	case e.Op == OpRanked:
 		return ranker(e.Text)
 	case e.Op == OpNot:

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 
-	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
@@ -153,18 +152,4 @@ func (n *Node) probeRowsOnly() *Node {
 		only.Holding = Holding{Lopsided: true}
 	}
 	return only
-}
-
-// sortOutput spills the rows that the output still lacks, and sorts them by some fields.
-func (q *Query) sortOutput(fields []int) {
-	rest := &Node{Schema: q.Output.Branches[0].Schema, Inputs: q.Output.Branches, Union: true}
-	for _, in := range rest.Inputs {
-		rest.Size = rest.plus(in.Size)
-	}
-	order, types := &plan.Order{}, expr.TypesOf(rest.fields())
-	for _, field := range fields {
-		order.Keys = append(order.Keys, plan.SortKey{Value: expr.Column(field, types[field])})
-	}
-	q.spool(rest).Spills = true
-	q.Output.Branches, q.Kept, q.Resorted = []*Node{{Schema: rest.Schema, Size: rest.Size, Inputs: []*Node{rest}, Sort: order}}, nil, true
 }

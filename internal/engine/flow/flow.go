@@ -11,6 +11,7 @@
 //	lower.go     groups, sorts and some joins, in terms of simpler nodes
 //	sample.go    the samples of a sort
 //	divide.go    spilling: a set that does not fit, in terms of smaller ones
+//	partitions.go  sorts that bring the output's partitions together
 package flow
 
 import (
@@ -115,8 +116,8 @@ type Shortage struct {
 	Footprint float64
 	// OneKey says that the set fits, but a rank has no room for the partners of one key.
 	OneKey bool
-	// SortBy, if not nil, says that all sets fit. The output has no room for its files, unless its rows are sorted by these fields.
-	SortBy []int
+	// SortBy, if not nil, says that all sets fit. The output has no room for its files, unless its rows are sorted by these keys.
+	SortBy []plan.SortKey
 }
 
 // GiveUp puts smaller steps in place of the one that is under way, of which nothing counts.

@@ -133,7 +133,7 @@ func TestStepsGiveTheRowsOfTheTreeInAnyMemory(t *testing.T) {
 			seen[q.Step.Label]++
 			if s := q.Step; s.Spool == nil && s.Schema != nil && root.Sort == nil && !s.Sorted && room.Bytes >= 400*plan.Footprint(1, rowBytes) && r.IntN(8) == 0 {
 				seen["scattered"]++
-				err = q.GiveUp(Shortage{SortBy: []int{0}}, room)
+				err = q.GiveUp(Shortage{SortBy: byBoth[:1]}, room)
 			} else if made, short := m.do(s); short == nil {
 				err = q.Done(made, room)
 			} else {

@@ -70,7 +70,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		metadata = layout.Recorded(metadata)
 	}
 	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
-		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort,
+		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort, Sorted: w.Ordered && !w.MaySort,
 		// Some readers of a table know only the encodings that its own writers use.
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: metadata, Sealed: true},
 	})}

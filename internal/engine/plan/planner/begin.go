@@ -46,6 +46,13 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 	if j.Setting.Footers, err = fitFooters(q.Tables, s.Memory); err != nil {
 		return nil, nil, err
 	}
+	if len(q.PartitionBy) > 0 { // A sorted output cannot be sorted again if its files turn out too many.
+		keys, err := q.partitionKeys(fieldsOf(q.Root.Schema))
+		if err != nil {
+			return nil, nil, err
+		}
+		q.Root = q.Root.SortedFirstBy(keys)
+	}
 	if j.Mirror, err = exactjson.Marshal(q.Mirror); err != nil {
 		return nil, nil, err
 	}

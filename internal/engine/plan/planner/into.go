@@ -6,6 +6,8 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/fit"
 	"lockstep/internal/data/hive"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/plan"
 )
 
 // checkFit refuses a result that cannot be written Into its table. The files get no metadata: the table's schema says what they mean.
@@ -22,18 +24,25 @@ func checkFit(schema *columnar.Schema, q *Query) error {
 	return err
 }
 
-// dividingFields returns those of the output that decide a row's directory.
-func (o *Options) dividingFields(schema *columnar.Schema) ([]int, error) {
+// partitionKeys returns those by which a sort brings the rows of each of the output's directories together.
+func (o *Options) partitionKeys(schema *columnar.Schema) (keys []plan.SortKey, _ error) {
+	types := expr.TypesOf(schema)
 	if o.Into != "" {
 		f, err := fit.New(schema, o.Into)
 		if err != nil {
 			return nil, err
 		}
-		return f.Dividing, nil
+		for _, d := range f.Dividing {
+			keys = append(keys, plan.SortKey{Value: expr.Partition(d, types)})
+		}
+		return keys, nil
 	}
 	files, err := hive.NewLayout(schema, o.PartitionBy)
 	if err != nil {
 		return nil, err
 	}
-	return files.InPath, nil
+	for _, field := range files.InPath {
+		keys = append(keys, plan.SortKey{Value: expr.Column(field, types[field])})
+	}
+	return keys, nil
 }

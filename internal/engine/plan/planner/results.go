@@ -38,8 +38,8 @@ func (p *step) take(results []plan.Result) (t taken, err error) {
 	case worst.Overflow.Any():
 		return p.takeOverflow(worst.Overflow), nil
 	case slices.ContainsFunc(results, func(r plan.Result) bool { return r.Scattered }):
-		fields, err := p.job.dividingFields(fieldsOf(p.spec.Schema))
-		return taken{void: true, shortage: &flow.Shortage{SortBy: fields}}, err
+		keys, err := p.job.partitionKeys(fieldsOf(p.spec.Schema))
+		return taken{void: true, shortage: &flow.Shortage{SortBy: keys}}, err
 	}
 	if p.joins() && (worst.Refused || worst.Swamped) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)
