@@ -39,6 +39,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [bounds-in-the-order-of-categories](bounds-in-the-order-of-categories.md): A filter lost rows of a categorical of numbers that fastparquet wrote.
 - [broadcast-that-outlasts-a-life-is-never-given-up](broadcast-that-outlasts-a-life-is-never-given-up.md): A query failed where `join` finished, because each new worker had to read a whole broadcast table first.
 - [bucketed-table-gets-a-flood-of-files](bucketed-table-gets-a-flood-of-files.md): A commit to an Iceberg table with 1,024 buckets wrote about as many files as rows.
+- [calls-in-threads-meet-a-half-imported-module](calls-in-threads-meet-a-half-imported-module.md): A call raised `AttributeError` if another thread was importing `pyarrow.dataset`, or another library of tables, at that moment.
+- [catalog-outage-is-a-refusal](catalog-outage-is-a-refusal.md): A commit raised `Refused`, which a schedule does not try again, if its Iceberg catalog was down for a moment as the call began.
 - [categorical-of-times-loses-its-type](categorical-of-times-loses-its-type.md): Durations came out as integers for pyarrow if a table's first file had them as a categorical.
 - [categorical-of-zoned-times-is-refused](categorical-of-zoned-times-is-refused.md): A table was refused if a column of zoned times was a categorical in one file and plain in another.
 - [caught-timeout-shifts-answers](caught-timeout-shifts-answers.md): After a caught alarm, each Python collective gave the answer of the one before.
@@ -62,6 +64,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [constants-beside-a-duration-are-refused](constants-beside-a-duration-are-refused.md): A constant that came through a `CASE`, a union or a subquery was refused beside a duration, and so was `(ms / 1000)::BIGINT = s`.
 - [control-character-in-an-s3-key](control-character-in-an-s3-key.md): A job failed with "the object has changed" if an S3 key of its input had a control character.
 - [converted-duration-is-written-in-its-old-unit](converted-duration-is-written-in-its-old-unit.md): `ms // 1000` was written as a duration in milliseconds, so the next job converted it again, and `ms / s / 1000` was converted twice in one query.
+- [copy-in-a-sibling-folder-doubles-rows](copy-in-a-sibling-folder-doubles-rows.md): A file with a unique name was read twice if it had been copied from `night/` to `backup/`, or two folders down.
 - [copy-of-a-file-doubles-rows](copy-of-a-file-doubles-rows.md): A copy such as `a (1).parquet` beside `a.parquet` was read as a part of the table, so each of its rows counted twice.
 - [copy-under-its-own-name-doubles-rows](copy-under-its-own-name-doubles-rows.md): A copy of a file was read as a part of the table if it lay in a folder under the same name, or had a prefix or an ending that no space set off.
 - [cores-that-are-no-number](cores-that-are-no-number.md): `--cores inf` hung the command.
