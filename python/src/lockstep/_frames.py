@@ -17,7 +17,7 @@ def as_table(value: Any, to_shuffle: bool = False) -> pa.Table:
     With no name they stay in the metadata, which does for a file. Rows that are shuffled need them, unless they are 0, 1, 2.
     """
     polars = sys.modules.get("polars")
-    if polars and isinstance(value, getattr(polars, "DataFrame", ())) and polars.Object in value.dtypes:
+    if polars and hasattr(polars, "DataFrame") and isinstance(value, polars.DataFrame) and polars.Object in value.dtypes:
         raise TypeError("a Polars column of type Object cannot be made a table: Arrow would get the objects' addresses")
     table = value if isinstance(value, pa.Table) else pa.table(value)
     described = table.schema.pandas_metadata or {}
