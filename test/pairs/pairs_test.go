@@ -42,7 +42,7 @@ func must[T any](value T, err error) T {
 // Which recoveries a job needs depends on timing. So only its answer is judged, unless -every-pair is given.
 func TestRarePathsAreExactWhateverBefallsThem(t *testing.T) {
 	var mu sync.Mutex
-	all, ran, jobs := routes(), tally{}, 0
+	all, ran, jobs, hasFailed := routes(), tally{}, 0, t.Failed
 	draw := func(from, to int, wanted func(route) bool) {
 		t.Run("seeds", func(t *testing.T) {
 			for seed := from; seed < to; seed++ {
@@ -51,7 +51,9 @@ func TestRarePathsAreExactWhateverBefallsThem(t *testing.T) {
 					continue
 				}
 				t.Run(fmt.Sprint(seed, " ", aim.kind, " ", aim.path), func(t *testing.T) {
-					t.Parallel()
+					if t.Parallel(); hasFailed() && flag.Lookup("test.failfast").Value.String() == "true" { // Go spares only those that have not begun.
+						return
+					}
 					met := try(t, seed, aim)
 					mu.Lock()
 					defer mu.Unlock()
