@@ -2,11 +2,14 @@ package location_test
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/location"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
@@ -128,5 +131,40 @@ func TestGapAWorkerThatWakesLateLeavesWorkingFilesBehind(t *testing.T) {
 		if w.run(); again.err != nil || isLittered() {
 			w.violate("the same command has not removed them: %v", again.err)
 		}
+	})
+}
+
+func TestGapABucketThatDeniesAFilesRemovalLeavesAnOverwriteHalfDone(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.finish("earlier", false)
+		p := w.untilCommit("job", true)
+		p.Store = refusing(w.store, "remove", "part-")
+		w.wakeAll()
+		w.run()
+		expectGap(w, errors.Is(p.err, errExpired) && len(w.keys(location.SuccessKey)) == 0, "neither output has a _SUCCESS")
+		if again := w.finish("job", true); again.job != p.job {
+			w.violate("its command has not finished the swap")
+		}
+	})
+}
+
+func TestGapOneBitOfAnEarlierReleasesClaimCostsItsJob(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		const key = "_lockstep/claims/00000001.json"
+		p := w.finish("job", false)
+		owner, err := location.ReadOwner(w.Context(), w.store)
+		noError(w.T, err)
+		isFound := func() bool {
+			unhashed, err := json.Marshal(owner.Claim)
+			w.drop(w.keys("_lockstep/claims/")...)
+			noError(w.T, errors.Join(err, w.store.Put(w.Context(), key, unhashed)))
+			found, err := location.Submit(w.Context(), w.store, submission("job", false))
+			return err == nil && found.Job == p.job
+		}
+		if !isFound() {
+			w.violate("a sound claim without a hash does not lead to its job")
+		}
+		owner.Job ^= 1
+		expectGap(w, !isFound(), "the job's own command does not find it")
 	})
 }

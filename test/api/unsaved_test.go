@@ -43,3 +43,33 @@ func TestAResumedJobFirstRemovesWhatItHadNotSaved(t *testing.T) {
 		t.Errorf("its saved round was run %d times", n)
 	}
 }
+
+func TestGapAnAttemptThatIsGivenUpKeepsItsRoomWhileTheJobRuns(t *testing.T) {
+	t.Parallel()
+	job := lockstep.Job{Program: failingAt("", nil), Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	var gaveUp atomic.Bool
+	var staged atomic.Int64
+	job.Program.Step = func(ctx context.Context, r *lockstep.Round) error {
+		if r.Number() > 1 {
+			there, err := filepath.Glob(filepath.Join(job.Out, "_lockstep/staged/*"))
+			staged.Store(int64(len(there)))
+			return err
+		}
+		file, err := r.Output(ctx, ".txt")
+		if err != nil {
+			return err
+		}
+		_, err = file.Write([]byte("a row\n"))
+		if !gaveUp.Swap(true) {
+			err = os.ErrInvalid
+		}
+		return errors.Join(err, file.Commit(1))
+	}
+	if _, err := lockstep.Run(t.Context(), job); err != nil {
+		t.Fatal(err)
+	}
+	if n := staged.Load(); n < 2 {
+		t.Fatalf("%d files were staged in the last round: this gap has closed, so take it off the known issues", n)
+	}
+	t.Log("expected failure: the file of an attempt that was given up is still there in the last round")
+}

@@ -28,7 +28,6 @@ const (
 
 // byChance are the slow scripts that show their bug in some runs only.
 var byChance = map[string]bool{
-	"detached-process-outlives-a-killed-parent.py":   true,
 	"hybrid-stalls-on-dropped-shortcuts.py":          true,
 	"large-dictionary-kills-small-workers.py":        true,
 	"large-waves-outlast-the-workers.py":             true,

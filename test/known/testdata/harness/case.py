@@ -1,5 +1,5 @@
 """What the Python cases share. Each runs from the project's root, and ends with bug() or held()."""
-import atexit, json, os, shutil, socket, subprocess, sys, tempfile, time
+import atexit, ctypes, json, os, shutil, socket, subprocess, sys, tempfile, time
 from pathlib import Path
 
 BIN = os.environ["CASE_BINARY"]
@@ -72,6 +72,14 @@ def faults(*schedule):
     path = Path(tempfile.mkstemp(dir=TMP)[1])
     path.write_text(json.dumps({"faults": schedule}))
     return ["--faults", path]
+
+
+def private_mounts():
+    """Gives this process and its children mounts of their own, which end with them. No thread may have been started."""
+    new_mounts = 0x20000
+    if ctypes.CDLL(None).unshare(new_mounts):
+        cannot("this needs root")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 
 def free_port():
