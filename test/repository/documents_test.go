@@ -42,7 +42,7 @@ func anchors(document []byte) map[string]bool {
 }
 
 func TestThePromisesAreAllThereAndNameTestsThatExist(t *testing.T) {
-	const promised, name = 106, `(?:Test|Fuzz|test_)\w+`
+	const promised, name = 146, `(?:Test|Fuzz|test_)\w+`
 	tests, declaration := map[string]bool{}, regexp.MustCompile(`(?m)^(?:func|def) (`+name+`)\(`)
 	err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
@@ -67,8 +67,7 @@ func TestThePromisesAreAllThereAndNameTestsThatExist(t *testing.T) {
 		}
 	}
 	for n := 1; n <= promised; n++ {
-		reserved := n == 93
-		if !reserved && !bytes.Contains(document, fmt.Appendf(nil, "\n| P%d | ", n)) {
+		if !bytes.Contains(document, fmt.Appendf(nil, "\n| P%d | ", n)) {
 			t.Errorf("docs/promises.md has lost P%d", n)
 		}
 	}
