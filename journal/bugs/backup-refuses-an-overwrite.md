@@ -16,5 +16,6 @@ An `--overwrite` was refused if the earlier output got a `cp -al`, a `chmod -R` 
 | Note the job's inodes as the command is given | A file system may give the same ones to the restored copy |
 
 **What is left.** A file system that tells no times of birth, as NFS may not, still refuses such a command once.
+`backup-refuses-an-overwrite-without-births.py` in `test/known` shows it on a ramfs.
 
 **Test.** `TestAnOverwriteTellsABackupFromARestore` in `internal/location` has three harmless commands and six restores.

@@ -18,6 +18,7 @@ If a stopped job's claim was lost, or a digit of its id changed, the same comman
 A command that takes up a claim whose writer died between the two writes the second. A job that has a log does not replace a lost object, since that request could arrive after an emptying and give it the location back.
 
 **What is left.** A claim that an earlier release wrote stays one object with no hash.
+`TestGapOneBitOfAnEarlierReleasesClaimCostsItsJob` shows it.
 
 **Cost.** One more write before a job begins, and one more read wherever a claim is missing.
 

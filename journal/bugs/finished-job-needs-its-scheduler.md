@@ -9,5 +9,6 @@ When no node could be had, the command of a finished Python job under `--launche
 **Fix.** The command now says that the job has run to its end, and that it cannot tell whether the output is current. It waits for three quarters of `--round-timeout`.
 
 **Open.** Its status is still 1, and its `--report` says that it failed. A job whose nodes were upgraded looks just the same from here, so status 0 would pass an old answer for a new one. `lockstep status` needs no node.
+`test_gap_a_finished_job_is_reported_while_no_node_answers` shows it.
 
 **Test.** `test_a_finished_job_s_command_says_that_it_cannot_tell_while_no_node_answers`.

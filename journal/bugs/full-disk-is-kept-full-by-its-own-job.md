@@ -18,6 +18,7 @@ The entry is the fence. If an earlier coordinator has saved any of those files m
 | Remove them at every takeover | A coordinator that follows a failed one keeps its workers, whose files may yet be saved |
 
 **What is left.** The entry itself needs a few kilobytes. Attempts that are given up within one run keep their room until the job is resumed or succeeds, and so do those of another job that `--overwrite` replaces. On S3 all of them wait for the job's success.
+`TestGapAnAttemptThatIsGivenUpKeepsItsRoomWhileTheJobRuns` shows it within one run.
 
 **Cost.** Two listings when a job is resumed.
 

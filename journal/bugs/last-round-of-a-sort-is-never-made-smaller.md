@@ -14,5 +14,6 @@ A new worker loads only the buckets that it is to decide.
 **Rejected.** Halving once at each overrun, as open passes did, never gets to one bucket in a round's four tries. Open passes now shrink in the same steps.
 
 **Cost.** A lifetime for each overrun, and a worker's set is then saved. One bucket that outlasts a life still fails the job.
+`one-bucket-outlasts-its-worker.py` in `test/known` shows that.
 
 **Test.** `TestASortThatOutlastsItsWorkersIsWrittenInSeveralRoundsAndInOrder`, and the two after it for groups and for unmatched rows.

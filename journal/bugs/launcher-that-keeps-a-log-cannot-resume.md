@@ -12,6 +12,7 @@ Behind a launcher that passes on no output, an unchanged Python job was refused 
 
 **Cost.** Such a command puts two short jobs into the queue, and waits for one. The answer, which has only hashes, is not encrypted.
 
-**Open.** With `--first-port`, no other port may be open. The submitter's libraries are still compared then. That has no test.
+**Open.** With `--first-port`, no other port may be open. The submitter's libraries are still compared then.
+`silent-launcher-gets-the-old-answer.py` in `test/known` shows it.
 
 **Test.** `test_a_launcher_that_passes_on_no_output_tells_of_its_libraries`, also with a launcher that returns at once.

@@ -11,6 +11,7 @@
 **Fix.** Before any removal from a directory, the job makes a hidden file in each folder concerned and moves it out, as it will the real ones. Asking `access` would miss a folder that is a mount point. It also looks for immutable files, and for another user's in a sticky folder. If one cannot go, the job fails with nothing removed, and keeps its saved rounds.
 
 **What is left.** S3 cannot be asked whether it would allow a removal. If it allows that of `_SUCCESS` and denies a file's, the same command finishes the swap once it may.
+`TestGapABucketThatDeniesAFilesRemovalLeavesAnOverwriteHalfDone` shows it.
 
 **Cost.** Three operations for each folder, and three looks for each file.
 

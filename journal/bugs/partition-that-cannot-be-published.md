@@ -11,6 +11,7 @@ A job did all of its work before it found that a partition could not be publishe
 **Fix.** A new job is refused if a partition in its location is a link, unless that holds earlier files and so goes with them. Before the first file is published in a directory, and before any earlier one is removed, the job checks that no folder is a link, that each takes a file, that no two differ only in case where the file system ignores that, and that every staged file is there with its size.
 
 **What is left.** The values are known only once the rows are written, so a clash in case still fails the job at its end, now with no file visible. Names that a file system equates in another way, as by Unicode's normal forms, still show only in the listing before `_SUCCESS`.
+`partitions-that-clash-fail-at-the-end.py` in `test/known` shows both.
 
 **Cost.** One more walk over the partitions at the start, and one more look at each staged file.
 
