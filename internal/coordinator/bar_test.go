@@ -107,6 +107,9 @@ func (s *refusingStore) Create(context.Context, string, []byte) error {
 	return nil
 }
 
+// Get finds an object under every key, so that no entry seems to be gone.
+func (s *refusingStore) Get(context.Context, string) ([]byte, error) { return nil, nil }
+
 func TestAnEntryWaitsForAStoreThatIsDown(t *testing.T) {
 	died := func(s harness) { s.Machine.Closed(1, true) }
 	failed := func(s harness) { s.Message(1, control.Up{Failure: &control.Failure{}}) }

@@ -301,6 +301,10 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 		if config.Job != 0 && found.Log.Leader.Ranks != config.Ranks { // Another command has resumed the job.
 			return nil, ErrFenced
 		}
+		if config.Job != 0 && !hasRun(found.Log, c.Config.Run) {
+			// The location was restored to before this run, whose workers may have other plans for the same attempts.
+			c.Config.Run = rand.Text()
+		}
 		if config.Job == 0 && c.Config.Takeover {
 			// Whoever this command started before was never in charge. Launches read Config, so it must not change after the first.
 			c.Config.Takeover = false
@@ -315,6 +319,14 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 	return nil, fmt.Errorf("another coordinator keeps writing the log at %s", out.URL(""))
 }
 
+// hasRun reports whether a coordinator of some run has been in charge of a log.
+func hasRun(log *joblog.History, run string) bool {
+	return slices.ContainsFunc(log.Entries, func(e joblog.Entry) bool {
+		var logged Config
+		return e.Takeover != nil && json.Unmarshal(e.Takeover.Config, &logged) == nil && logged.Run == run
+	})
+}
+
 func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submission location.Submission) error {
 	logged := c.Config
 	if !logged.Takeover {
@@ -325,9 +337,9 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 		return err
 	}
 	log := found.Log
-	e := joblog.Entry{Number: log.Next(), Job: log.Job, At: log.Clock(), Takeover: &joblog.Takeover{
+	e := log.AsNext(joblog.Entry{At: log.Clock(), Takeover: &joblog.Takeover{
 		Spec: submission.Spec, Nonce: rand.Text(), Address: c.Address, Resumed: !c.Config.Takeover, Config: config,
-	}}
+	}})
 	if log.Leader == nil {
 		err := found.Begin(ctx, func(ctx context.Context) (err error) {
 			// The inputs are named before the plan looks at them. If it lists them again

@@ -63,6 +63,8 @@ type holder struct {
 	key         []byte
 	conn        Conn
 	leaving     bool
+	// sitsOut says that it was leaving before the open attempt began, and so has no part in it.
+	sitsOut bool
 	// uncounted says that it was adopted, and has yet to say what it has used.
 	uncounted bool
 	// hadRoutes says that at some time it has lacked none.
@@ -217,6 +219,7 @@ func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (r
 		}
 		worker.uncounted = true
 		m.assign(claim, worker, event.Adopted)
+		m.redoIfLossCostsRound()
 	}
 	return ""
 }
@@ -391,6 +394,9 @@ func (m *Machine) vacate(r wire.Rank, reason string) {
 	m.hangUp(s)
 	s.pastUsage.Add(s.heartbeat.Usage)
 	m.revoke(r, s.incarnation+1)
+	if m.phase == running && !s.sitsOut {
+		m.loss.reason = fmt.Sprintf("rank %d lost its worker", r)
+	}
 	s.holder, s.lostWorker = holder{}, true
 	m.held--
 	m.detector.Forget(r)
@@ -414,9 +420,6 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 		m.do(AskCrash{worker, reason == hungUp})
 		m.noteIncident(report.Death, r, reason)
 		s.absent, s.deaths, s.lastDeath, m.hadDeath = true, s.deaths+1, reason, true
-	}
-	if !planned && m.phase == running {
-		m.loss.reason = fmt.Sprintf("rank %d lost its worker", r)
 	}
 	redoes := m.phase == running && m.lossCostsRound()
 	// Workers of different ages would each end an attempt in turn, and none would show that the round is too long.

@@ -114,3 +114,17 @@ func TestOnlyTheStandbyThatAJobNamesKeepsItsRun(t *testing.T) {
 		t.Error("the standby of a copy leads the original's run")
 	}
 }
+
+func TestNoWorkerIsAdoptedIntoALogThatHasLostItsRun(t *testing.T) {
+	g := newLiveJob(t)
+	lead := func(run string) *liveJob {
+		g.adjust = func(c *Coordinator) { c.Config.Run = run }
+		return g.startCoordinator()
+	}
+	lead("first").admit()
+	backup := g.copied()
+	p := lead("second").admit()
+	if g.out = backup.out; lead("second").welcomed(&p) {
+		t.Error("it was adopted")
+	}
+}

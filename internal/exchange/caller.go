@@ -20,6 +20,8 @@ type CallID struct {
 type Reply struct {
 	CallID
 	Data []byte
+	// Stateful is the frame's flag.
+	Stateful bool
 }
 
 // caller is the asking half of a Machine's calls, in one attempt. It alone repairs losses, since a server
@@ -89,7 +91,7 @@ func (c *caller) onReply(f *wire.Frame, sum uint64) {
 	case reply.Sum != uint32(sum):
 		c.fail(&Failure{Diverged: true, Reason: fmt.Sprintf("%v changed a reply to rank %d after its handler had returned it", f.From, c.Self.Rank)})
 	default:
-		c.Replies = append(c.Replies, Reply{id, reply.Payload})
+		c.Replies = append(c.Replies, Reply{id, reply.Payload, reply.Flags.Has(wire.Stateful)})
 		c.recordOnce(event.Used, f, "")
 	}
 }

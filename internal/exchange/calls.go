@@ -21,6 +21,7 @@ type Calls struct {
 	received func(bytes int)
 	serving  chan struct{} // closed once handler is set
 	handlers sync.WaitGroup
+	stateful atomic.Bool
 	// So many of those are idle, and wait for next.
 	idle atomic.Int32
 	next chan func()
@@ -55,6 +56,15 @@ func (c *Calls) Serve(h Handler) {
 		m.Serve()
 	})
 }
+
+// MarkStateful says, before Serve, that the handler may keep something of its requests. Its replies tell the callers.
+func (c *Calls) MarkStateful() {
+	c.stateful.Store(true)
+	c.do(func(m *Machine) { m.server.replyFlags = wire.Stateful })
+}
+
+// Stateful reports whether this rank has such a handler, or has had a reply from one.
+func (c *Calls) Stateful() bool { return c.stateful.Load() }
 
 // Wait returns once the attempt is over and all handlers have returned.
 func (c *Calls) Wait() {
@@ -158,6 +168,9 @@ func (c *Calls) carryOut(e *Effects) {
 		}
 	}
 	for _, r := range e.Replies {
+		if r.Stateful {
+			c.stateful.Store(true)
+		}
 		c.open[r.CallID] <- r.Data
 		delete(c.open, r.CallID)
 	}

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -205,6 +206,49 @@ func TestHandlersThatBlockCostFewFrames(t *testing.T) {
 		job[0].Tick(time.Duration(tick) * TickEvery)
 		if frames := settle(job...); frames > 1 {
 			t.Fatalf("%d frames in tick %d", frames, tick)
+		}
+	}
+}
+
+func TestACallerKnowsWhetherItsReplyCameFromAStatefulHandler(t *testing.T) {
+	for _, size := range []int{1, 4 << 20} {
+		var ranks [2]*Exchange
+		for r, m := range servingJob(2) {
+			link := make(chan wire.Frame, 1000)
+			go func() {
+				for {
+					select {
+					case f := <-link:
+						ranks[1-r].Deliver(f)
+					case <-t.Context().Done():
+						return
+					}
+				}
+			}()
+			ranks[r] = New(m.Config, func(frames []wire.Frame) {
+				for _, f := range frames {
+					f.Payload = slices.Clone(f.Payload)
+					link <- f
+				}
+			}, func(event.Event) {})
+			go ranks[r].Run(t.Context())
+		}
+		for round, stateful := range []bool{true, false} {
+			ctx, end := context.WithCancel(t.Context())
+			var calls [2]*Calls
+			for r, x := range ranks {
+				x.Meet(ranks[1-r].m.Self)
+				x.Begin(wire.Attempt{Round: wire.Round(round + 1)})
+				calls[r] = x.Calls(ctx, func(int) {})
+			}
+			if stateful {
+				calls[1].MarkStateful()
+			}
+			calls[1].Serve(func(context.Context, wire.Rank, []byte) ([]byte, error) { return make([]byte, size), nil })
+			if _, err := calls[0].Call(ctx, 1, nil); err != nil || calls[0].Stateful() != stateful {
+				t.Errorf("a reply of %d bytes was stateful: %t, and the caller says %t: %v", size, stateful, calls[0].Stateful(), err)
+			}
+			end()
 		}
 	}
 }

@@ -149,9 +149,10 @@ func (ls *lanes) transmit(m *parcel, marker uint32) {
 	ls.withdraw(m)
 	l := ls.to[m.to]
 	l.sent += uint64(cost(len(m.Payload)))
-	m.Flags, m.Marker, m.Offset = wire.Merge, marker, l.sent
+	stateful := m.Flags & wire.Stateful
+	m.Flags, m.Marker, m.Offset = stateful|wire.Merge, marker, l.sent
 	if marker != 0 || l.sent-l.marked >= ls.share()/2 || ls.isFull(l) {
-		m.Flags, l.marked, l.markedAt = wire.AckRequest, l.sent, ls.now
+		m.Flags, l.marked, l.markedAt = stateful|wire.AckRequest, l.sent, ls.now
 	}
 	ls.emitCall(m.to, m.CallFrame)
 	if m.onSent != nil {

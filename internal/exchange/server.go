@@ -32,7 +32,9 @@ type server struct {
 	*endpoint
 	lanes   *lanes
 	serving bool
-	callers []callsFrom // by rank
+	// replyFlags are on all replies of the attempt.
+	replyFlags wire.Flags
+	callers    []callsFrom // by rank
 	// waiting is the cost of the requests that wait for serving. Invariant: waiting <= ReceiveBuffer.
 	waiting int64
 }
@@ -56,7 +58,7 @@ func (s *server) serves(attempt wire.Attempt) bool { return s.serving && attempt
 
 // begin forgets the calls of the attempts before the open one.
 func (s *server) begin() {
-	s.serving = false
+	s.serving, s.replyFlags = false, 0
 	for from := range s.callers {
 		s.cancelIf(wire.Rank(from), func(k callKey) bool { return k.attempt.Before(s.here.attempt) })
 	}
@@ -120,7 +122,7 @@ func (s *server) endWait(r *Request) {
 // answer queues a reply, unless it is no longer wanted.
 func (s *server) answer(r *Request, reply []byte, sum uint64) {
 	if s.callers[r.From].known[r.key] == r {
-		frame := wire.CallFrame{Kind: wire.Reply, Call: r.key.number, Sum: uint32(sum), Payload: reply}
+		frame := wire.CallFrame{Kind: wire.Reply, Flags: s.replyFlags, Call: r.key.number, Sum: uint32(sum), Payload: reply}
 		r.reply = &parcel{CallFrame: frame, to: r.From, onSent: func() { s.forget(r) }}
 		s.lanes.add(r.reply)
 	}

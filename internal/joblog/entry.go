@@ -4,7 +4,8 @@
 // Whoever writes entry n has read the n-1 before it, so writing is also the
 // fence: a coordinator that has been replaced finds its next number taken.
 // For that reason the log stays after the commit, for as long as the job's
-// output does. Package location fences a job whose log has gone.
+// output does. An entry also names the writer of the one before it, since a location that is restored
+// or rolled back can get other entries under the same numbers. Package location fences a job whose log has gone.
 package joblog
 
 import (
@@ -20,6 +21,9 @@ import (
 type Entry struct {
 	Number uint32   `json:"number"`
 	Job    wire.Job `json:"job"`
+	// Follows is the Nonce of the coordinator that wrote the entry before, and no coordinator writes two with one number.
+	// It is empty in the first entry, and in those of earlier releases.
+	Follows string `json:"follows,omitempty"`
 	// At is the job's clock, which runs while a coordinator is in charge.
 	At time.Duration `json:"at"`
 
@@ -46,6 +50,15 @@ type Entry struct {
 	Format int `json:"-"`
 	// foreign says that its revision was not this release's.
 	foreign bool
+}
+
+// follows reports whether e's writer had read or written that entry, and not another with its number.
+func (e *Entry) follows(before Entry) bool {
+	writer := before.Follows
+	if before.Takeover != nil {
+		writer = before.Takeover.Nonce
+	}
+	return e.Follows == writer || e.Follows == "" || writer == ""
 }
 
 // OnlyBars reports whether e was written for its Floors, and the Incidents that go with them.

@@ -74,6 +74,15 @@ func (s SavedRound) discards(f File) bool {
 // Next returns the number of the next entry.
 func (h *History) Next() uint32 { return uint32(len(h.Entries)) + 1 }
 
+// AsNext returns e as the entry that comes after those of h.
+func (h *History) AsNext(e Entry) Entry {
+	e.Number, e.Job = h.Next(), h.Job
+	if h.Leader != nil {
+		e.Follows = h.Leader.Nonce
+	}
+	return e
+}
+
 // Clock returns the job's clock at the last entry.
 func (h *History) Clock() time.Duration {
 	if len(h.Entries) == 0 {
@@ -193,6 +202,8 @@ func (h *History) Apply(e Entry) error {
 	switch misplaced := e.checkPlace(h.Job, h.Next()); {
 	case misplaced != nil:
 		return misplaced
+	case !first && !e.follows(h.Entries[len(h.Entries)-1]):
+		return errors.New("it continues another history of the job: " + CutShort)
 	case e.Takeover != nil && first == (e.Next != nil) && (first || e.Takeover.Ranks == h.Leader.Ranks || e.Takeover.Resumed && h.Leader.Elastic):
 		h.Leader, h.Epoch = e.Takeover, wire.Epoch(e.Number)
 		h.uncounted += e.Takeover.Uncounted

@@ -30,6 +30,9 @@ func CopyKey(job wire.Job, n uint32) string {
 	return fmt.Sprintf("%slog-copy/%08d.json", JobPrefix(job), n)
 }
 
+// EntriesPrefix begins the keys of a job's log and of its copy.
+func EntriesPrefix(job wire.Job) string { return JobPrefix(job) + "log" }
+
 // BeginsLog reports whether a key is that of a job's first entry, or of its copy.
 func BeginsLog(key string) bool {
 	job := JobOf(key)

@@ -142,7 +142,7 @@ func openEnvelope(data []byte) (e Entry, err error) {
 }
 
 // Write stores e. It returns store.ErrExists if another coordinator has taken
-// e's number.
+// e's number, or the one before.
 func Write(ctx context.Context, s store.Store, e Entry) error {
 	body, err := json.Marshal(versioned{version, revision, e})
 	if err != nil {
@@ -150,17 +150,44 @@ func Write(ctx context.Context, s store.Store, e Entry) error {
 	}
 	// This is an envelope. Package json would check the body again and copy it twice, and it may have 50 MB.
 	data := slices.Concat(fmt.Appendf(nil, `{"hash":%q,"entry":`, store.Hash(body)), body, []byte("}\n"))
-	if err := keysOf(e.Job, e.Number).Create(ctx, s, data); err != nil || e.Number == 1 || !store.IsDirectory(s) {
+	// The first check keeps e out of a log that has changed under its writer. The second keeps e from counting if that happened meanwhile.
+	if err := e.checkStoredBefore(ctx, s); err != nil {
+		return err
+	}
+	if err := keysOf(e.Job, e.Number).Create(ctx, s, data); err != nil {
+		return err
+	}
+	if err := e.checkStoredBefore(ctx, s); err != nil || e.Number == 1 || !store.IsDirectory(s) {
 		return err
 	}
 	// While a file system is unmounted, its path leads to the directory below it, which takes writes too.
-	// So an entry counts only once it is seen beside the one before it.
-	for _, n := range []uint32{e.Number - 1, e.Number} {
-		if err := Find(ctx, s, e.Job, n); errors.Is(err, store.ErrNotFound) {
-			return fmt.Errorf("%s is not there: if its file system was unmounted, mount it and run the same command again", s.URL(Key(e.Job, n)))
-		} else if err != nil {
-			return err
-		}
+	if err = Find(ctx, s, e.Job, e.Number); errors.Is(err, store.ErrNotFound) {
+		return errGone(s, e.Job, e.Number)
 	}
-	return nil
+	return err
 }
+
+// checkStoredBefore fails if the store lacks the entry that e follows.
+func (e *Entry) checkStoredBefore(ctx context.Context, s store.Store) error {
+	if e.Number == 1 {
+		return nil
+	}
+	before, err := Read(ctx, s, e.Job, e.Number-1)
+	switch _, damaged := errors.AsType[UnusableError](err); {
+	case damaged: // Nobody can read past it, but this coordinator can still finish the job.
+		return nil
+	case errors.Is(err, store.ErrNotFound):
+		return errGone(s, e.Job, e.Number-1)
+	case err == nil && !e.follows(before):
+		return fmt.Errorf("another coordinator has written %s: %w", s.URL(Key(e.Job, before.Number)), store.ErrExists)
+	}
+	return err
+}
+
+func errGone(s store.Store, job wire.Job, n uint32) error {
+	return fmt.Errorf("%s is not there, so the store has gone back to an earlier state or is unmounted: "+
+		"once it is in order, run the same command again", s.URL(Key(job, n)))
+}
+
+// CutShort says how to go on from a log that is sound only before some entry.
+const CutShort = "to resume from the rounds before it, remove the entries from that number on in log/ and log-copy/"

@@ -1,12 +1,14 @@
 package joblog
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 
+	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
@@ -28,7 +30,7 @@ func TestAnEntryOutlastsAnotherEntrysBytesInEitherOfItsObjects(t *testing.T) {
 		for _, key := range []string{Key(1, 2), CopyKey(1, 2)} {
 			for _, other := range []string{Key(1, 1), Key(7, 2)} {
 				s, h := newDistantStore(t, 3), History{Job: 1}
-				if err := Write(t.Context(), s, Entry{Number: 2, Job: 7, Takeover: &Takeover{}}); err != nil {
+				if err := errors.Join(Write(t.Context(), s, Entry{Number: 1, Job: 7}), Write(t.Context(), s, Entry{Number: 2, Job: 7, Takeover: &Takeover{}})); err != nil {
 					t.Fatal(err)
 				}
 				s.entries[key] = s.entries[other]
@@ -56,3 +58,49 @@ func TestALogWithoutCopiesOpensAndIsGivenThem(t *testing.T) {
 		}
 	})
 }
+
+// branch returns a log in which a coordinator has written entries 2 and 3, and the one that it would write next.
+func branch(t *testing.T, nonce string) (*distantStore, Entry) {
+	s, h, bar := newDistantStore(t, 1), History{Job: 1}, Entry{Floors: []wire.Peer{{Incarnation: 9}}}
+	err := h.CatchUp(t.Context(), s)
+	for _, e := range []Entry{{Takeover: &Takeover{Nonce: nonce}}, bar} {
+		e = h.AsNext(e)
+		err = errors.Join(err, Write(t.Context(), s, e), h.Apply(e))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, h.AsNext(bar)
+}
+
+// restoredAtWrite is a store that gets other contents just before it is written to.
+type restoredAtWrite struct {
+	*distantStore
+	restored *distantStore
+}
+
+func (s restoredAtWrite) Create(ctx context.Context, key string, data []byte) error {
+	s.entries = s.restored.entries
+	return s.distantStore.Create(ctx, key, data)
+}
+
+func TestAnEntryCountsOnlyAfterTheOneThatItsWriterKnew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		others, _ := branch(t, "restored")
+		for name, s := range map[string]*distantStore{"another run's log": others, "an older log": newDistantStore(t, 1)} {
+			own, next := branch(t, "frozen")
+			before := len(s.entries)
+			if err := Write(t.Context(), s, next); err == nil || len(s.entries) != before {
+				t.Errorf("%s has grown from %d objects to %d: %v", name, before, len(s.entries), err)
+			}
+			if Write(t.Context(), restoredAtWrite{own, s}, next) == nil {
+				t.Errorf("an entry counts that has slipped into %s", name)
+			}
+		}
+		if h := (History{Job: 1}); h.CatchUp(t.Context(), others) == nil {
+			t.Error("a reader takes it")
+		}
+	})
+}
+
+func (s *distantStore) URL(key string) string { return key }

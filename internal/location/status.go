@@ -57,7 +57,7 @@ func (o *Owner) publishedBefore(ctx context.Context) (*Owner, error) {
 func (o *Owner) status(ctx context.Context) (*report.Snapshot, error) {
 	s := o.Store
 	// The log is read last, so that it is at least as new as the other three.
-	entries, err := s.List(ctx, joblog.LogPrefix(o.Job))
+	entries, err := s.List(ctx, joblog.EntriesPrefix(o.Job))
 	if err != nil {
 		return nil, err
 	}

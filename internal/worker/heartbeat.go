@@ -43,7 +43,7 @@ func (w *worker) heartbeat() {
 	}
 	up := control.Up{Attempt: status.Attempt, Heartbeat: heartbeat}
 	if r := w.round.Load(); r != nil && r.Attempt == status.Attempt {
-		up.Serves = r.requests.serves.Load()
+		up.Serves = r.requests.Stateful()
 		heartbeat.Rows, heartbeat.RowsOut = r.rows.Load(), r.rowsOut.Load()
 		heartbeat.Calls, heartbeat.Milestone = r.calls.take(w.client.current()), r.passed.Load()
 		heartbeat.Post, heartbeat.Rested = r.board.takePost(w.client.current()), r.board.rested.Load()

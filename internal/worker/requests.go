@@ -16,7 +16,6 @@ type requests struct {
 	*exchange.Calls
 	received atomic.Int64          // bytes of requests and replies
 	failed   atomic.Pointer[error] // the first error of a handler
-	serves   atomic.Bool           // for Up.Serves
 	// handler is dropped when the round ends. It reaches all that the step held, and the
 	// Round outlives that by far: its checkpoint is kept until the next one is made.
 	handler atomic.Pointer[exchange.Handler]
@@ -25,7 +24,7 @@ type requests struct {
 // Serve is ServeConfined for a round that a death is to cost. If there has been one, the step is cancelled
 // here, since it would lack what earlier requests have left, and so would the replies of h.
 func (r *Round) Serve(h exchange.Handler) {
-	r.requests.serves.Store(true)
+	r.requests.MarkStateful()
 	if r.AfterLoss {
 		r.cancel()
 		r.w.reportFailure(r.Attempt, &control.Failure{Recovery: control.Redo, Reason: "a round with calls lost a worker"})

@@ -28,7 +28,7 @@ import (
 //
 //	Of a call, in call.go:
 //	Request   Call        Marker   Offset             request    AckRequest, Merge
-//	Reply     Call        Marker   Offset             reply      AckRequest, Merge
+//	Reply     Call        Marker   Offset             reply      AckRequest, Merge, Stateful
 //	Cancel    Call                                               Merge
 //	Query     Call        Marker   Offset             calls      AckRequest, Merge
 //	Unknown                        Offset             calls      Retransmit
@@ -120,6 +120,8 @@ const (
 	AckRequest
 	// Merge says that the frame is likely to be one of many. On the grid it may be held for others, to share a write.
 	Merge
+	// Stateful, in a Reply, says that its handler may keep something of the request, which would die with its worker.
+	Stateful
 )
 
 // Has reports whether flag is set.
