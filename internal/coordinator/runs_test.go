@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"lockstep/internal/joblog"
 	"lockstep/internal/net/rendezvous"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/identity"
 	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
@@ -126,5 +128,49 @@ func TestNoWorkerIsAdoptedIntoALogThatHasLostItsRun(t *testing.T) {
 	p := lead("second").admit()
 	if g.out = backup.out; lead("second").welcomed(&p) {
 		t.Error("it was adopted")
+	}
+}
+
+func TestAWorkerOfAnEarlierRunIsDismissed(t *testing.T) {
+	g := newLiveJob(t)
+	p := g.startCoordinator().admit()
+	g.adjust = func(c *Coordinator) { c.Config.Run = "second" }
+	conn := it.Dial(t, g.startCoordinator().address, p.credential)
+	_ = wire.WriteMessage(conn, p.hello)
+	var down control.Down
+	if err := wire.ReadMessage(conn, control.MaxMessage, &down); err != nil || down.Dismiss == "" || down.Epoch < 2 {
+		t.Errorf("it is told %+v: %v", down, err)
+	}
+}
+
+// gate is a writer that blocks while it is locked.
+type gate struct{ sync.Mutex }
+
+func (g *gate) Write(p []byte) (int, error) {
+	g.Lock()
+	defer g.Unlock()
+	return len(p), nil
+}
+
+func TestOnlyTheRunningLoopOfItsOwnJobIsASignOfLifeToAStandby(t *testing.T) {
+	t.Parallel()
+	g, events := newLiveJob(t), &gate{}
+	g.adjust = func(c *Coordinator) { c.Events = event.NewRecorder(events, "") }
+	g.startCoordinator().admit()
+	credential := it.Must(g.Authority.Issue(identity.Name{Role: identity.Coordinator}))
+	leader := leaderWatch{dialer: tls.Dialer{Config: credential.TLS(identity.Only(identity.Coordinator))}}
+	defer leader.keep(0)
+	if err := leader.call(t.Context(), g.job, g.address); err != nil {
+		t.Fatal(err)
+	}
+	if leader.call(t.Context(), g.job+1, g.address) == nil {
+		t.Error("another job's standby takes it for its leader")
+	}
+	events.Lock()
+	defer events.Unlock()
+	for began := time.Now(); leader.call(t.Context(), g.job, g.address) == nil; time.Sleep(TickInterval) {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("it seems alive though nobody reads its events")
+		}
 	}
 }

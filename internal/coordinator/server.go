@@ -61,7 +61,7 @@ func (s *server) revocationSignature(r control.Revocation) []byte {
 
 // serve accepts connections until ctx ends.
 func (s *server) serve(ctx context.Context, l net.Listener, handle func(context.Context, Conn, *listener.Conn, *tls.Config)) error {
-	credential, err := s.authority.Issue(identity.Name{Role: identity.Coordinator})
+	credential, err := s.authority.Issue(identity.Name{Role: identity.Coordinator, Job: s.job})
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,8 @@ func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config
 	conn, tcp := tls.Server(raw, config), raw.Conn.(*net.TCPConn)
 	control.ResendSteadily(tcp)
 	_ = tcp.SetDeadline(time.Now().Add(helloTimeout))
-	if conn.Handshake() != nil {
+	// A standby takes a handshake for a sign of life, so there is none while the loop stands still.
+	if !s.driver.awaitLoop(ctx) || conn.Handshake() != nil {
 		return
 	}
 	if name, err := identity.NameOf(conn.ConnectionState()); err == nil && name.Role == identity.Coordinator {
@@ -100,6 +101,9 @@ func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config
 		return
 	}
 	hello, caller, err := s.readHello(raw, conn)
+	if errors.Is(err, errOtherRun) { // It holds a place in the quota. It ignores this if its own coordinator is the later one.
+		_ = control.Write(conn, control.Down{Epoch: s.epoch, Dismiss: err.Error()})
+	}
 	if err != nil {
 		return
 	}
@@ -129,6 +133,8 @@ func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config
 	}
 }
 
+var errOtherRun = errors.New("another run has taken its job")
+
 // readHello reads a Hello, and checks all that it and the handshake claim.
 func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.Hello, caller Caller, err error) {
 	state := conn.ConnectionState()
@@ -144,6 +150,9 @@ func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.He
 	}
 	if err := wire.ReadMessage(conn, limit, &hello); err != nil {
 		return hello, caller, err
+	}
+	if certified && hello.Job == s.job && name.Job != s.job.In(s.run) {
+		return hello, caller, errOtherRun
 	}
 	if hello.Job != s.job || !hmac.Equal(hello.Signature, ticketSignature(s.authority, hello.Ticket, s.run)) {
 		return hello, caller, errors.New("not a ticket of this run")

@@ -76,7 +76,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		log.Job = owner.Job
 		var unanswered error
 		if log.Leader != nil {
-			unanswered = leader.call(ctx, log.Leader.Address)
+			unanswered = leader.call(ctx, log.Job, log.Leader.Address)
 		}
 		// With the right secret, this is some other process that has got a dead leader's port.
 		if errors.Is(unanswered, identity.ErrOtherSecret) && !bytes.Equal(config.Root, authority.Root()) {
@@ -176,15 +176,21 @@ type leaderWatch struct {
 	conns []net.Conn
 }
 
-func (l *leaderWatch) call(ctx context.Context, address string) error {
+func (l *leaderWatch) call(ctx context.Context, job wire.Job, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	conn, err := l.dialer.DialContext(ctx, "tcp", address)
-	if err == nil {
-		l.keep(1)
-		l.conns = append(l.conns, conn)
+	if err != nil {
+		return err
 	}
-	return err
+	// One that only tells of a stop names no job.
+	if name, _ := identity.NameOf(conn.(*tls.Conn).ConnectionState()); name.Job != job && name.Job != 0 {
+		_ = conn.Close()
+		return errors.New("another job's coordinator has the address")
+	}
+	l.keep(1)
+	l.conns = append(l.conns, conn)
+	return nil
 }
 
 // keep closes all but the last n connections.
@@ -202,6 +208,14 @@ func (l *leaderWatch) said(want ending) bool {
 		_ = conn.SetReadDeadline(time.Now().Add(TickInterval)) // It came seconds ago, or not at all.
 		return wire.ReadMessage(conn, control.MaxHello(0), &got) == nil && got == want
 	})
+}
+
+// awaitLoop reports whether the loop takes a turn before ctx ends.
+func (d *driver) awaitLoop(ctx context.Context) bool {
+	turn, taken := context.WithCancel(ctx)
+	d.post(ctx, taken)
+	<-turn.Done()
+	return ctx.Err() == nil
 }
 
 // holdStandby keeps a standby's connection until either end is done with it.

@@ -14,6 +14,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"syscall"
 
 	"lockstep/internal/build"
 	"lockstep/internal/collector"
@@ -141,7 +142,7 @@ func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *repor
 		}
 		return f.lead(ctx, config, authority, programs)
 	}
-	for range maxStandbyTerms {
+	for terms := 0; terms < maxStandbyTerms; {
 		config, err = coordinator.Standby(ctx, f.out, config.Job, authority)
 		if err != nil {
 			break
@@ -150,7 +151,11 @@ func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *repor
 			return nil, coordinator.ErrOtherBuild
 		}
 		r, err = f.lead(ctx, config.ForStandbyAt(cmp.Or(f.advertise, f.listen)), authority, programs)
-		if !errors.Is(err, coordinator.ErrFenced) && !errors.Is(err, coordinator.ErrResigned) {
+		if errors.Is(err, syscall.EADDRINUSE) { // as when another job's standby is in charge there
+			fmt.Fprintln(os.Stderr, "coordinator: waiting for its port to take over:", err)
+			continue
+		}
+		if terms++; !errors.Is(err, coordinator.ErrFenced) && !errors.Is(err, coordinator.ErrResigned) {
 			break
 		}
 	}
