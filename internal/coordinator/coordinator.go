@@ -312,7 +312,8 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 		if found.Log.Leader == nil && !config.hostsShareOut() { // Those hosts look for the log.
 			launch(found.Job)
 		}
-		if err := c.takeOver(ctx, found, submission); !errors.Is(err, store.ErrExists) {
+		err = c.takeOver(ctx, found, submission)
+		if lost := config.Job != 0 && errors.Is(err, location.ErrLost); !lost && !errors.Is(err, store.ErrExists) {
 			return found, err
 		}
 	}
@@ -380,7 +381,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 	if err := log.Mend(ctx, found.Store); err != nil {
 		return fmt.Errorf("writing the job's log: %w", err)
 	}
-	if err := joblog.Write(ctx, found.Store, e); err != nil {
+	if err := found.Append(ctx, e); err != nil {
 		return fmt.Errorf("writing the job's log: %w", err)
 	}
 	_ = unsaved.Remove(ctx) // What stays only takes room.

@@ -184,9 +184,11 @@ func (e *Entry) checkStoredBefore(ctx context.Context, s store.Store) error {
 	return err
 }
 
+// ErrGone says that a writer misses an entry that it had read or written.
+var ErrGone = errors.New("the store has gone back to an earlier state or is unmounted: once it is in order, run the same command again")
+
 func errGone(s store.Store, job wire.Job, n uint32) error {
-	return fmt.Errorf("%s is not there, so the store has gone back to an earlier state or is unmounted: "+
-		"once it is in order, run the same command again", s.URL(Key(job, n)))
+	return fmt.Errorf("%s is not there, so %w", s.URL(Key(job, n)), ErrGone)
 }
 
 // CutShort says how to go on from a log that is sound only before some entry.

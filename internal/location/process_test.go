@@ -218,7 +218,7 @@ func (p *process) lead(ctx context.Context, found *location.Found) error {
 	log := found.Log
 	write := func(e joblog.Entry) error {
 		e.Number, e.Job = log.Next(), log.Job
-		if err := joblog.Write(ctx, p, e); err != nil {
+		if err := found.Append(ctx, e); err != nil {
 			return err
 		}
 		return log.Apply(e)
@@ -252,9 +252,9 @@ func (p *process) finish(ctx context.Context, found *location.Found, write func(
 		if err := write(joblog.Entry{Save: save, Next: &joblog.Plan{Commit: true}}); err != nil {
 			return err
 		}
-		if p.world != nil {
-			p.world.commits++
-		}
+	}
+	if p.world != nil && log.Saved != nil {
+		p.world.countCommit(log)
 	}
 	err := found.Publish(ctx, log)
 	if p.reclaims && errors.Is(err, location.ErrLost) {
@@ -296,4 +296,11 @@ func (p *process) work(ctx context.Context, job wire.Job, rank wire.Rank, attemp
 	staged, err := upload.Finish()
 	c.Files = []joblog.File{{Staged: staged}}
 	return c, errors.Join(err, p.Put(ctx, fmt.Sprint(joblog.StatePrefix(job), rank, p.name)))
+}
+
+// countCommit counts a log's commit once. A successor may read it before its writer has the store's answer.
+func (w *world) countCommit(log *joblog.History) {
+	if _, again := w.counted.LoadOrStore([2]any{log.Job, log.Saved.Attempt}, true); !again {
+		w.commits++
+	}
 }

@@ -38,6 +38,8 @@ type world struct {
 	commits   int
 	// also is checked after every request, if it is set.
 	also func()
+	// counted has the commits that are in commits.
+	counted sync.Map
 }
 
 // A backend returns an empty store, and the way in which people empty it.
