@@ -100,7 +100,7 @@ func (d *driver) run(interrupted context.Context) error {
 	s := &server{job: d.log.Job, run: d.Config.run(), epoch: d.log.Epoch, ranks: d.Config.Ranks, authority: d.Authority, driver: d}
 	if !d.Config.Stop { // Otherwise tellOfStop has the listener, and no worker is wanted.
 		d.spawn(ctx, func() func() {
-			err := s.serve(ctx, d.Listener, s.handle)
+			err := s.serve(ctx, d.Listener, s.handleIfRunning)
 			return func() { d.fail(err) }
 		})
 	}

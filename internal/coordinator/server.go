@@ -86,12 +86,18 @@ func (s *server) serve(ctx context.Context, l net.Listener, handle func(context.
 	})
 }
 
+// handleIfRunning waits while the loop stands still, since a standby takes a handshake for a sign of life.
+func (s *server) handleIfRunning(ctx context.Context, id Conn, raw *listener.Conn, config *tls.Config) {
+	if s.driver.awaitLoop(ctx) {
+		s.handle(ctx, id, raw, config)
+	}
+}
+
 func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config *tls.Config) {
 	conn, tcp := tls.Server(raw, config), raw.Conn.(*net.TCPConn)
 	control.ResendSteadily(tcp)
 	_ = tcp.SetDeadline(time.Now().Add(helloTimeout))
-	// A standby takes a handshake for a sign of life, so there is none while the loop stands still.
-	if !s.driver.awaitLoop(ctx) || conn.Handshake() != nil {
+	if conn.Handshake() != nil {
 		return
 	}
 	if name, err := identity.NameOf(conn.ConnectionState()); err == nil && name.Role == identity.Coordinator {

@@ -51,6 +51,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [checkpoint-that-minio-cannot-return](checkpoint-that-minio-cannot-return.md): A checkpoint that was damaged on MinIO's disk failed the job, where other stores cost it a round.
 - [clean-run-replaces-a-healthy-worker](clean-run-replaces-a-healthy-worker.md): A join with no fault replaced healthy workers as "far slower than the other workers".
 - [closed-pipe-ends-the-command](closed-pipe-ends-the-command.md): A command whose reader had gone died of SIGPIPE, with its job and without a report.
+- [closed-server-loses-answered-calls](closed-server-loses-answered-calls.md): A round with `Plan.Least` could be saved without what its only server had kept, if that worker died within a heartbeat of calling `Serve`.
 - [collective-after-an-error](collective-after-an-error.md): A collective that followed one which had failed got the other's batches, or made a passing fault fail the job.
 - [collectives-at-once-hang](collectives-at-once-hang.md): A Go step that began a collective during another hung its job.
 - [column-in-conflict-becomes-null-in-an-expression](column-in-conflict-becomes-null-in-an-expression.md): `'chr' || chrom` was NULL in every row if the table's files disagreed on the type of `chrom`.
@@ -111,6 +112,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [deploy_keeps_the_handler](deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [deploy-names-another-key](deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
 - [detached-process-hangs-the-command](detached-process-hangs-the-command.md): The command waited for as long as a process lived that a step had detached.
+- [directory-with-an-old-disk-leaves-a-gap-in-the-log](directory-with-an-old-disk-leaves-a-gap-in-the-log.md): If a file system came back some rounds old under a running job, the job made a gap in its log and could never be resumed.
 - [doctor-blocks-the-location-that-it-tests](doctor-blocks-the-location-that-it-tests.md): `doctor --scratch URL` left a finished job there, for which every later job in that location was refused.
 - [dotdot-through-symlink](dotdot-through-symlink.md): `..` after a symbolic link named another directory than it does for every other program.
 - [doubled-slash-hides-what-a-location-holds](doubled-slash-hides-what-a-location-holds.md): A job wrote into somebody else's table if its output's URL had a doubled slash.
@@ -452,10 +454,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rerun-passes-over-an-unfinished-night](rerun-passes-over-an-unfinished-night.md): A command that was run again reported last night's result as finished, although its table now held the output of a job that had failed.
 - [reset-delays-a-handover](reset-delays-a-handover.md): A dismissed worker whose connection was reset, and not closed, was waited for as if it might come back, so its successor came 2.5 s after the others.
 - [restore-that-was-cut-short-blocks-its-job](restore-that-was-cut-short-blocks-its-job.md): An unfinished job's own file was taken for a stranger's if it had the wrong size, so that its command was refused.
+- [restored-log-takes-a-frozen-runs-entries](restored-log-takes-a-frozen-runs-entries.md): A run that was frozen while its location was restored and resumed could save on top of entries that it had never read, and the join ended with rows missing or doubled.
 - [resume-ignores-exchange-store](resume-ignores-exchange-store.md): A job that was resumed with `--exchange store` still sent its current round's rows between workers.
 - [resume-keeps-an-earlier-versions-wrong-rows](resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
 - [resume-keeps-wrong-pandas-metadata](resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
 - [resume-refused-after-a-rollback](resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
+- [resume-waits-for-the-last-runs-workers](resume-waits-for-the-last-runs-workers.md): After a kill, a resumed job that filled its quota waited 30 s for the last run's workers to give up.
 - [resume-with-less-memory-dies-of-its-saved-build](resume-with-less-memory-dies-of-its-saved-build.md): A join that was begun with 4 GiB and is resumed with 256 MiB has its workers killed, though a new job of 256 MiB succeeds.
 - [resume-with-less-memory](resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
 - [resumed-copy-of-links-commits-links](resumed-copy-of-links-commits-links.md): A job that was resumed in a copy made by `cp -rs` published symbolic links to the original's staged files, which later went.
@@ -474,6 +478,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rows-only-calls-another-decimal-storage-wrong](rows-only-calls-another-decimal-storage-wrong.md): `verify --rows-only` called a right output wrong for the way it stored a decimal.
 - [run-skips-the-programs-check](run-skips-the-programs-check.md): `lockstep run` never called a Go program's `Check`, so a job that should have been refused ran, and with `--overwrite` replaced an output.
 - [run-with-the-race-detector-is-refused](run-with-the-race-detector-is-refused.md): With GOFLAGS=-race, lockstep run refused a directory.
+- [s3-with-an-old-disk-leaves-a-gap-in-the-log](s3-with-an-old-disk-leaves-a-gap-in-the-log.md): If an S3 server came back some rounds old, the job went on confirming rounds beyond a gap in its log, and none could be resumed.
 - [same-command-behind-a-linked-directory-is-another-job](same-command-behind-a-linked-directory-is-another-job.md): The same command in the same directory was refused as another job, if that directory was reached through a symbolic link.
 - [save-needs-five-times-the-state](save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
 - [saved-go-value-comes-back-changed](saved-go-value-comes-back-changed.md): An `int` in a `map[string]any` came back a `uint64`, and a pointer to a nil slice came back nil, both without an error.
@@ -498,6 +503,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [shuffle-separates-keys-that-round-alike](shuffle-separates-keys-that-round-alike.md): Two shuffled tables whose keys DuckDB equates only by rounding, such as `'7.4'` and 7, joined to fewer rows on four workers than on one.
 - [shuffle-splits-widened-keys](shuffle-splits-widened-keys.md): Keys that came out of a Python shuffle equal lay on two ranks.
 - [shuffle-still-separates-text-that-rounds](shuffle-still-separates-text-that-rounds.md): Text with an exponent, text too large for a float, and text that rounds to a short `float32` passed the check for keys that round alike, and a join of the two shuffles lacked rows.
+- [shutdown-of-the-submitter-stops-its-standby](shutdown-of-the-submitter-stops-its-standby.md): SIGTERM to the submitting command stops the job for its standbys too, which no document said.
 - [signal-reaches-a-stranger](signal-reaches-a-stranger.md): The lab, a worker and the fault tests signalled processes by numbers that they had listed earlier, and that could be another process's by then.
 - [silent-platform-is-blamed-on-the-workers](silent-platform-is-blamed-on-the-workers.md): A job whose platform could not be reached said to check the workers' route to the coordinator.
 - [silent-store-outlasts-the-round-timeout](silent-store-outlasts-the-round-timeout.md): A job waited for a silent store for more than twice its `--round-timeout`.
@@ -527,12 +533,15 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [stalled-body-is-read-for-ever](stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
 - [stalled-upload-never-makes-a-rank-late](stalled-upload-never-makes-a-rank-late.md): A rank whose last upload the store never answered did not leave its rows, and held its round up for 93 s.
+- [standby-finds-its-port-taken-too-late](standby-finds-its-port-taken-too-late.md): A standby whose port was taken exited at the moment that it was needed.
 - [standby-in-another-directory-fails-a-program](standby-in-another-directory-fails-a-program.md): A standby that took over a Python job with a relative input ended it, saying that the input had no files or had changed.
 - [standby-miscounts-the-gap](standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
 - [standby-refuses-an-s3a-url](standby-refuses-an-s3a-url.md): A standby refused the `s3a://` URL that its job had taken.
 - [standby-restarts-a-job-stopped-in-an-outage](standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
 - [standby-restarts-a-stopped-job](standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
+- [standby-takes-another-job-for-its-leader](standby-takes-another-job-for-its-leader.md): A standby did not take over while another job's coordinator had its dead leader's port.
 - [standby-takes-the-job-from-a-live-coordinator](standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
+- [standby-waits-on-a-coordinator-blocked-by-its-paused-command](standby-waits-on-a-coordinator-blocked-by-its-paused-command.md): If only the submitting command was paused, its coordinator soon stood still, and the standby never took over.
 - [standby-with-another-secret-takes-a-live-job](standby-with-another-secret-takes-a-live-job.md): A standby whose secret was not the job's took the job from a healthy coordinator again and again, until the command gave up.
 - [standby-works-in-the-old-location](standby-works-in-the-old-location.md): A standby on a copy of a job finished it in the original location.
 - [starved-worker-found-too-late](starved-worker-found-too-late.md): A worker that was short of CPU could finish its job before it was found.
@@ -633,5 +642,6 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [write-from-a-late-thread-is-lost](write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
 - [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
 - [write-needs-four-times-the-table](write-needs-four-times-the-table.md): A Python step that wrote or sent a table of half of `r.memory` got its worker killed for its memory.
+- [yield-loses-answered-calls](yield-loses-answered-calls.md): A Go program with `Serve` could lose or double work, with status 0, if its job gave its places in the quota back in the middle of a round.
 - [zoned-nanoseconds-cast-to-the-next-day](zoned-nanoseconds-cast-to-the-next-day.md): A time with a zone in the last 500 ns of a day became the next day's DATE.
 - [zoned-time-minus-months-and-hours](zoned-time-minus-months-and-hours.md): `taken - INTERVAL '1 month 12 hours'` was up to two days off DuckDB's answer near a month's end, if the time had a zone.

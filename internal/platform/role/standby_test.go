@@ -23,7 +23,7 @@ func TestAStandbyWaitsForItsPort(t *testing.T) {
 	out := it.Must(store.Open(t.Context(), dir))
 	found := it.Must(location.Submit(t.Context(), out, location.Submission{Inputs: func() ([]joblog.Input, error) { return nil, nil }}))
 	first := found.Log.AsNext(joblog.Entry{Next: &joblog.Plan{}, Takeover: &joblog.Takeover{
-		Address: "127.0.0.1:1", Config: []byte(`{"platform":{"hosts":["127.0.0.1:1"]}}`),
+		Address: "127.0.0.1:1", Config: []byte(`{"platform":{"endpoints":["127.0.0.1:1"]}}`),
 	}})
 	if err := errors.Join(found.Begin(t.Context(), func(context.Context) error { return nil }), joblog.Write(t.Context(), out, first)); err != nil {
 		t.Fatal(err)
