@@ -82,7 +82,7 @@ func (a *answered) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 	if err := a.in.Read(ctx, ours, consumers...); err != nil {
 		return err
 	}
-	return given.expect(a.sum(a.keyOf))
+	return given.expect(a.sum(a.keyOf), &want)
 }
 
 // A tally counts the rows of a reading that follows that of the keys. Behind a filter, nothing else knows how many there must be.
@@ -97,8 +97,9 @@ func (t *tally) counting(c op.Consumer) op.Consumer {
 	return c
 }
 
-func (t *tally) expect(rows int64) error {
-	if got := t.rows.Load(); got != rows {
+// expect allows fewer rows only if the reader has had enough, since joins then stop.
+func (t *tally) expect(rows int64, want *op.Want) error {
+	if got := t.rows.Load(); got > rows || got < rows && !want.HasEnough() {
 		return fmt.Errorf("the keys that were looked up stand for %d rows, but %d have come", rows, got)
 	}
 	return nil

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"lockstep/internal/data/columnar"
@@ -34,6 +35,25 @@ func TestARowThatIsLostOrDoubledAfterItsKeyWasLookedUpIsNoticed(t *testing.T) {
 			if (err == nil) != (len(in) == 3) {
 				t.Errorf("the rows %v as %T: %v", in, rows, err)
 			}
+		}
+	}
+}
+
+func TestRowsMayBeMissingButNotDoubledOnceTheReaderHasEnough(t *testing.T) {
+	for _, in := range []singles{{0, 2}, {0, 1, 1, 2}} {
+		m, _ := New(&plan.Lookup{Key: []int{0}, Alone: plan.Unpaired{Unmatched: true}}, in.Schema(), nil, in.Schema(), plan.MiB)
+		read := func(rows op.Rows) error {
+			want := op.Want{Last: true, Enough: new(atomic.Bool)}
+			return rows.Read(t.Context(), want, op.Consumer{Take: func(op.Batch) error {
+				want.Enough.Store(true)
+				return nil
+			}})
+		}
+		if err := read(m.Answered(in, []int32{0, 1, 2}, index.NewBitset(3), nil)); err != nil { // It gives only the first.
+			t.Errorf("the rows %v: %v", in, err)
+		}
+		if err := read(reread{in, []int32{0, 1, 2}}); (err == nil) != (len(in) < 3) {
+			t.Errorf("the rows %v, read again: %v", in, err)
 		}
 	}
 }

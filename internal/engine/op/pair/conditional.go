@@ -53,7 +53,7 @@ func (r reread) Read(ctx context.Context, want op.Want, to ...op.Consumer) error
 	for _, number := range r.keyOf {
 		passed += int64(mem.Bit(number != Rejected))
 	}
-	return given.expect(passed)
+	return given.expect(passed, &want)
 }
 
 var errDivided = errors.New("a key's partners are divided among buckets, so none can tell whether a row has one for which the condition is true")
