@@ -12,7 +12,7 @@ Only a round's new rows and its open passes could shrink, and only for time.
 | Outlasts a worker | It gets fewer new rows, fewer buckets of an open pass, fewer morsels to tell and fewer buckets to decide. At the second time, a broadcast that is larger than its rows is given up |
 | Ends a worker's process | It gets fewer buckets and morsels likewise. The rest of the job is planned for half of the workers' memory, then for a quarter, and never for less than 64 MiB |
 
-Less memory takes the path that a resume on smaller workers already had: smaller buffers and rounds, and a spill if the sets no longer fit. The limits at which a job fails, such as the largest row, still go by the real memory.
+Less memory takes the path that a resume on smaller workers already had: smaller buffers and rounds, and a spill if the sets no longer fit. The limits at which a job fails, such as the largest row, still go by the real memory. If a set cannot be divided, [the ration grows again](bugs/one-crash-rations-a-job-into-failing.md).
 The third death in a row still fails the job. A resume keeps the smaller plan, unless its workers are larger.
 
 ## Options

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -21,8 +22,11 @@ const (
 	mostScale = 1 << 32
 )
 
+// ErrNoRoom says that a set exceeds the Room, and cannot be divided.
+var ErrNoRoom = errors.New("a worker has no room")
+
 func errNoRoom(what string) error {
-	return fmt.Errorf("a worker has no room for %s: give the workers more memory", what)
+	return fmt.Errorf("%w for %s: give the workers more memory", ErrNoRoom, what)
 }
 
 // indivisible reports whether all rows of a node's set must go to one bucket.

@@ -70,26 +70,22 @@ func (f Front) Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, err
 		}
 		return j.next(ctx)
 	}
-	j, err := resume(s)
-	if err != nil {
-		return nil, err
-	}
-	if err := cmp.Or(lockstep.Fatal(j.checkNames()), j.takeResults(ctx)); err != nil {
-		return nil, err
-	}
-	return j.next(ctx)
+	return withRation(s, func(j *job) (*lockstep.Plan, error) {
+		if err := cmp.Or(lockstep.Fatal(j.checkNames()), j.takeResults(ctx)); err != nil {
+			return nil, err
+		}
+		return j.next(ctx)
+	})
 }
 
 // Replan plans a round again that was too much for a worker, or planned for other workers. The planner's state moves on only
 // when a round is saved, so the same rows are still to be read.
 func Replan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-	j, err := resume(s)
-	if err != nil {
-		return nil, err
-	}
-	if err := j.Setting.check(s.Ranks); err != nil {
-		return nil, lockstep.Refuse(err)
-	}
-	j.Step.replan()
-	return j.next(ctx)
+	return withRation(s, func(j *job) (*lockstep.Plan, error) {
+		if err := j.Setting.check(s.Ranks); err != nil {
+			return nil, lockstep.Refuse(err)
+		}
+		j.Step.replan()
+		return j.next(ctx)
+	})
 }

@@ -222,8 +222,8 @@ func unpack(packed []byte, value any) error {
 	return gob.NewDecoder(flate.NewReader(bytes.NewReader(packed))).Decode(value)
 }
 
-// resume returns the job as it was when it made the last plan.
-func resume(s *lockstep.Saved) (*job, error) {
+// resume returns the job as it was when it made the last plan, but for its ration.
+func resume(s *lockstep.Saved, leastRation int64) (*job, error) {
 	j, catalogs := newJob(s), map[int]catalog{}
 	err := errors.Join(unpack(s.Plan.State, j), unpack(s.Plan.Constant, &catalogs))
 	for number, t := range j.Tables {
@@ -235,6 +235,7 @@ func resume(s *lockstep.Saved) (*job, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the last round's plan: %w", err)
 	}
+	j.Setting.Ration.Least = max(j.Setting.Ration.Least, leastRation)
 	if s.Crashed {
 		j.Setting.Ration.halve(s.Memory)
 	}

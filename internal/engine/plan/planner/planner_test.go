@@ -98,7 +98,7 @@ func (h *rehearsal) take(plan *lockstep.Plan, err error) error {
 
 // change alters the step's state.
 func (h *rehearsal) change(t testing.TB, alter func(*step)) {
-	j, err := resume(&h.saved)
+	j, err := resume(&h.saved, 0)
 	must(t, err)
 	alter(j.Step)
 	var changed lockstep.Plan
@@ -107,7 +107,7 @@ func (h *rehearsal) change(t testing.TB, alter func(*step)) {
 }
 
 func resumeStep(s *lockstep.Saved) (*step, error) {
-	j, err := resume(s)
+	j, err := resume(s, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"errors"
+
 	"lockstep"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
@@ -11,12 +13,28 @@ import (
 // A round that was too much for a worker, in time or in memory, is never tried again as it was. See journal/smaller-before-again.md.
 
 // A ration is the Memory that plans may use, since workers that Had so much were killed for theirs. The zero value is no limit.
-type ration struct{ Memory, Had int64 }
+// It never falls below Least, since less has proved too little.
+type ration struct{ Memory, Had, Least int64 }
 
 // halve is for a worker that was killed. Below a quarter, or the smallest worker's, a job would crawl and gain next to nothing.
 func (r *ration) halve(memory int64) {
 	const leastPart, smallestWorker = 4, 64 * plan.MiB
-	*r = ration{min(max(r.of(memory)/2, memory/leastPart, smallestWorker), memory), memory}
+	*r = ration{min(max(r.of(memory)/2, memory/leastPart, smallestWorker), memory), memory, r.Least}
+}
+
+// withRation resumes a job, and has it make a plan. Only the workers' real memory may fail a job, so a ration that would is doubled.
+func withRation(s *lockstep.Saved, next func(*job) (*lockstep.Plan, error)) (*lockstep.Plan, error) {
+	for least := int64(0); ; {
+		j, err := resume(s, least)
+		if err != nil {
+			return nil, err
+		}
+		round, err := next(j)
+		if !errors.Is(err, flow.ErrNoRoom) || j.Setting.saved.Memory == s.Memory {
+			return round, err
+		}
+		least = min(2*j.Setting.saved.Memory, s.Memory)
+	}
 }
 
 // of returns what plans may use of workers with so much memory. Larger ones than were killed get a new chance.
@@ -24,7 +42,7 @@ func (r *ration) of(memory int64) int64 {
 	if memory > r.Had {
 		return memory
 	}
-	return min(r.Memory, memory)
+	return min(max(r.Memory, r.Least), memory)
 }
 
 // apply returns a copy of s whose workers have only the ration.
@@ -36,7 +54,7 @@ func (r *ration) apply(s lockstep.Saved) *lockstep.Saved {
 }
 
 // isRationed reports whether the job is planned for less memory than its workers may have.
-func (s *setting) isRationed() bool { return s.saved.Memory <= s.Ration.Memory }
+func (s *setting) isRationed() bool { return s.saved.Memory <= max(s.Ration.Memory, s.Ration.Least) }
 
 // replan has the next round differ from the one last planned, which was too much for a worker or for other workers.
 func (p *step) replan() {
