@@ -263,6 +263,22 @@ func TestACoordinatorThatANewWorkerReachesReplacesAllWhoAreSilent(t *testing.T) 
 	s.expect("evicted 0, launched 0, evicted 1, launched 1")
 }
 
+func TestWorkersThatAreAllPausedOrCutOffGetTimeToComeBack(t *testing.T) {
+	for _, kernels := range [][]Conn{{1, 2}, nil} {
+		for want, back := range map[string][]Conn{"Plan": {1, 2}, "evicted 1, launched 1": {1}, "evicted 0, launched 0, evicted 1, launched 1": nil} {
+			s := newHarness(t, 2)
+			s.pass(2*time.Second, nil, kernels)
+			s.arrive(3, 0)
+			s.pass(7*time.Second, nil, kernels)
+			s.expect("launched 0, rejected 0")
+			for end := s.now + time.Minute; s.now < end && s.Connected() == 2; {
+				s.pass(TickInterval, back, []Conn{1, 2})
+			}
+			s.expect(want)
+		}
+	}
+}
+
 func TestAWorkerThatCameAsAllFellSilentDoesNotClearTheCoordinator(t *testing.T) {
 	s := newHarness(t, 2)
 	s.pass(control.HeartbeatInterval, nil, nil)

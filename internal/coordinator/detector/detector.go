@@ -16,6 +16,7 @@
 //
 // The first two waits are shorter for a worker that alone holds up a round which could do without it.
 // If every worker falls silent at once, the coordinator suspects itself instead, until a new worker reaches it.
+// They then get a few seconds more, unless all their connections have ended.
 //
 // A worker that is only slow has not failed.
 // A wrong verdict replaces a healthy worker, which costs time and nothing else.
@@ -62,6 +63,8 @@ type Verdict struct {
 type Detector struct {
 	// LinkRate is the bytes a second that a worker's link carries, or zero if that is not known.
 	LinkRate int64
+	// Connected says that some worker's connection is still open.
+	Connected bool
 
 	now     time.Duration
 	workers []worker // by rank
@@ -72,6 +75,9 @@ type Detector struct {
 	replaced []int
 	// reachedAt is when a worker last made a connection to the coordinator.
 	reachedAt time.Duration
+	// graceEnds is the end of the last commonGrace, and graced says that no worker has spoken since that began.
+	graceEnds time.Duration
+	graced    bool
 	// outageAt is when no worker last heard the rendezvous.
 	outageAt   time.Duration
 	starvation starvation

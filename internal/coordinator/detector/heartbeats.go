@@ -20,6 +20,8 @@ const (
 	// doubtAfter is when a worker becomes Doubtful. It is longer than two retransmissions
 	// take, yet early enough for most of a backup's cold start to pass before AckTimeout.
 	doubtAfter = 2 * control.HeartbeatInterval
+	// commonGrace is added when all workers are silent. A takeover would give them as long: its wait for survivors, and two cold starts.
+	commonGrace = 5 * time.Second
 
 	// The lease is leaseFactor times the longest recent delay, within bounds.
 	minLease, maxLease = 3 * time.Second, 30 * time.Second
@@ -162,6 +164,14 @@ func (d *Detector) judgeHeartbeats(urgent []wire.Rank) Verdict {
 	}
 	if len(verdict.Failures) > 0 && verdict.Unheard {
 		return Verdict{Unheard: true, Isolated: true}
+	}
+	if watched < 2 || silent < watched {
+		d.graced = false
+	} else if len(verdict.Failures) > 0 && d.Connected && !d.graced {
+		d.graced, d.graceEnds = true, d.now+commonGrace
+	}
+	if d.now < d.graceEnds { // It outlasts the first who comes back, since they do not come at once.
+		verdict.Failures = nil
 	}
 	return verdict
 }
