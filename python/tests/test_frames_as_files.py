@@ -218,6 +218,25 @@ def test_a_uuid_is_a_key_against_text_as_in_duckdb(how):
         assert got.order("ALL").fetchall() == want.order("ALL").fetchall()
 
 
+def test_verify_refuses_a_key_of_uuids_and_text():
+    ids = duckdb.sql(IDS)
+    texts = ids.select("id::VARCHAR AS id")
+    for out, (a, b) in {"one": (ids, texts), "other": (texts, ids)}.items():
+        lockstep.join(a, b, on="id", out=out, **SMALL)
+        with pytest.raises(lockstep.Refused, match="text to UUID"):
+            lockstep.verify(a, b, on="id", out=out)
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Refused, reason="docs/known-issues.md")
+@pytest.mark.parametrize("how", ["inner", "full"])
+def test_gap_for_verify_and_full_joins_of_uuids_and_text(how):
+    ids = duckdb.sql(IDS)
+    texts = ids.select("id::VARCHAR AS id")
+    lockstep.join(ids, texts, on="id", how=how, out="out", **SMALL)
+    if how == "inner":
+        lockstep.verify(ids, texts, on="id", out="out")
+
+
 def test_a_uuid_fits_a_table_s_string():
     table = DeltaTable.create("table", pa.schema({"k": pa.int64(), "id": pa.string(), "ids": pa.list_(pa.string())}))
     ids = duckdb.sql(f"SELECT *, [id, NULL, id][:k] AS ids FROM ({IDS})")

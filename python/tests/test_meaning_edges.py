@@ -59,7 +59,7 @@ def test_a_sum_of_durations_that_may_not_fit_is_a_number():
     as_in_duckdb("SELECT sum(wait) / 1e9 FROM t HAVING sum(wait) > max(wait)")
     as_in_duckdb("SELECT sum(wait), sum(wait) // count(*), sum(wait // 8) * 8, sum(wait // 4) + sum(wait // 4) FROM t")
     as_in_duckdb("SELECT sum(w) FROM (SELECT wait // 4 AS w FROM t UNION ALL SELECT wait // 4 FROM t)")
-    assert answer("SELECT sum(wait) // 4 FROM t") == [pd.Timedelta(2**62)]
+    assert answer("SELECT sum(wait) // 4 FROM t") == answer("SELECT sum(wait) // count(*) FROM t") == [2**62]  # with no unit
 
 
 @pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="docs/known-issues.md")
@@ -110,7 +110,7 @@ def test_an_old_legacy_time_in_another_zone_gives_what_no_offset_changes():
     times = pa.table({"k": [1, 2], "ts": pd.to_datetime(["1899-12-30", "1850-01-01"])})
     write_as_spark("t", times, [], legacyINT96="", timeZone="Asia/Tokyo")
     assert answer("SELECT extract(year FROM ts) FROM t WHERE k = 1") == [1899]
-    for doubtful in "extract(year FROM ts) FROM t", "extract(hour FROM ts) FROM t WHERE k = 1":
+    for doubtful in "extract(year FROM ts) FROM t", "extract(hour FROM ts) FROM t WHERE k = 1", "min(ts) FROM t":
         with pytest.raises(lockstep.Failed, match="LEGACY"):
             run(f"SELECT {doubtful}")
 
@@ -157,19 +157,32 @@ def write_durations():
 
 def test_a_duration_that_may_have_been_converted_is_written_as_a_number():
     write_durations()
-    query = "SELECT ms // 1000 AS a, s * 1000 AS b, s // 60 AS c, ms // 1000 * 1000 AS d, s * 2 AS e FROM t WHERE k = 1"
-    (row,) = pq.read_table(run(query)).to_pylist()
-    assert list(row.values()) == [5, 5000, 0, datetime.timedelta(seconds=5), datetime.timedelta(seconds=10)]
+    for values in (
+        "ms // 1000, s * 1000, s // 60, ms // 1000 * 1000, s * 2, ms // 10, ms * k // 1000, (ms + ms * 2) // 1000, ms // n",
+        "ms // 1000 + s, ms + ms // 1000, coalesce(s, ms // 1000), greatest(ms, ms * n), -(ms // n), ms // 1000 % 60",
+        "sum(ms) // count(*), sum(ms) // count(*) // 1000, sum(ms // 1000) // count(*), max(ms // n), sum(ms // n)",
+    ):
+        query = f"SELECT {values} FROM (SELECT *, 1000 AS n FROM t)"
+        assert not any(map(pa.types.is_duration, pq.read_table(run(query)).schema.types))
+        as_in_duckdb(query)
 
 
 def test_a_ratio_of_durations_is_converted_once():
     write_durations()
     as_in_duckdb("SELECT ms / s / 1000, 1000 * (s / ms), ms // s // 1000, ms / s * 0.001, 1000 / (ms / s), ms / ms / 1000 FROM t")
-    as_in_duckdb("SELECT sum(ms) / sum(s) / 1000 FROM t")
-    assert answer("SELECT ms / s * 100 FROM t WHERE k = 1") == [100]
-    for doubtful in "r / 1000 FROM (SELECT ms / s AS r FROM t)", "avg(ms / s) / 1000 FROM t", "ms / s / 2 / 1000 FROM t":
-        with pytest.raises(lockstep.Refused, match="convert before dividing"):
-            run(f"SELECT {doubtful}")
+    as_in_duckdb("SELECT ms / s / 10 / 100, ms / s / 2 / 1000, ms / 10 / s / 100, ms / nullif(s, 0) / 1000 * 100 FROM t")
+    as_in_duckdb("SELECT sum(ms) / sum(s) / 1000, avg(ms / s) / 1000 FROM t")
+    as_in_duckdb("SELECT r / 1000 FROM (SELECT ms / s AS r FROM t) WHERE r / 1000 = 1")
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["ms / s", "ms / s * 100", "ms / s / k", "ms / s > 1", "max(ms / s)", "ms // 1000 + s = ms", "least(ms / 1000, s, ms)"],
+)
+def test_units_that_a_querys_factors_leave_different_are_refused(value):
+    write_durations()
+    with pytest.raises(lockstep.Refused, match="cast both to BIGINT"):
+        run(f"SELECT {value} FROM t")
 
 
 @pytest.mark.parametrize(
@@ -287,3 +300,60 @@ def test_a_partition_by_an_enum_keeps_its_order_for_the_next_job():
     assert greatest("text", "max of text") == "lo"
     with pytest.raises(lockstep.Refused, match="ordered categories"):
         greatest(["enum", "text"], "max of both")
+
+
+def test_a_partition_by_an_enum_keeps_its_order_through_two_jobs():
+    frame = pl.DataFrame({"k": [1, 2], "c": pl.Series(["lö", "hi"], dtype=pl.Enum(["lö", "hi"]))})
+    lockstep.sql("SELECT * FROM t", tables={"t": frame}, out="first", partition_by="c", **QUIET)
+    lockstep.sql("SELECT * FROM t", tables={"t": "first"}, out="second", partition_by="c", **QUIET)
+    lockstep.join("second", frame, on="k", how="semi", out="third", partition_by="c", **QUIET)
+    assert greatest("third", "max") == "hi"
+
+
+def test_a_lost_order_leaves_a_structs_other_members_alone():
+    s = pa.StructArray.from_arrays([pa.array([[1], [2]]), in_order(2, 1)["c"].chunk(0), pa.array([5, 6])], ["l", "c", "n"])
+    tables = {"t": pa.table({"s": s, "l": pa.ListArray.from_arrays([0, 1, 2], s)})}
+    assert lockstep.sql("SELECT 1 FROM t WHERE s.n > 5 AND l[1].l[1] > 1", tables=tables, out="out", **QUIET).rows == 1
+    for lost in "s.c", "l[1].c":
+        with pytest.raises(lockstep.Refused, match="ordered categories"):
+            lockstep.sql(f"SELECT max({lost}) FROM t", tables=tables, out="max", **QUIET)
+
+
+@pytest.mark.parametrize("beside", ["0", "uuid()"], ids=["streamed", "written by DuckDB"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT min(c)::VARCHAR, max(c)::VARCHAR, max(l[1])::VARCHAR FROM (SELECT c, l FROM t UNION ALL SELECT c, l FROM t)",
+        "SELECT c::VARCHAR AS text, c > 9, c < '-9', c >= k, c = '10', greatest(c, l[1])::VARCHAR FROM t ORDER BY c",
+    ],
+)
+def test_a_bignum_is_ordered_as_a_number(query, beside):
+    numbers = [str(n) for n in (9, 10, 100, 0, -9, -10, -19, -21, 10**50, -(10**50))]
+    t = duckdb.sql(f"SELECT x::BIGNUM AS c, [c] AS l, 10 AS k, {beside} FROM unnest({numbers} || [NULL]) v(x)")
+    files = lockstep.sql(query, tables={"t": t}, out="out", **QUIET).files()
+    assert duckdb.read_parquet(files).fetchall() == duckdb.sql(query).fetchall()
+
+
+@pytest.mark.parametrize("beside", ["0", "uuid()"], ids=["streamed", "written by DuckDB"])
+def test_two_enums_of_one_name_keep_their_own_orders(beside):
+    t = duckdb.sql(f"SELECT x::ENUM('b', 'a') AS c, x::ENUM('a', 'b') AS c, {beside} FROM unnest(['a', 'b']) v(x)")
+    assert greatest(t, "max") == "a"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_gap_for_the_order_of_numeric_categories_in_a_file():
+    in_order(3, 2, 1).to_pandas().to_parquet("t.parquet")
+    assert greatest("t.parquet", "max") == 1
+
+
+@pytest.mark.parametrize("columns", ["recent - 719162, s", "*, recent + 1", "min(d), min(s.ts)"])
+def test_a_legacy_struct_and_a_computed_date_are_written_in_one_calendar(columns):
+    old = -719164  # 0001-01-01 in the legacy calendar
+    d, ts = pa.array([old], pa.date32()), pa.array([old * 86400 * 10**6], pa.timestamp("us"))
+    rows = pa.table({"d": d, "s": pa.StructArray.from_arrays([d, ts], ["d", "ts"]), "recent": pa.array([0], pa.date32())})
+    write_as_spark("t", rows, [], version="2.4.8")
+    (file,) = run(f"SELECT {columns} FROM t")
+    assert b"org.apache.spark.legacyDateTime" not in pq.read_metadata(file).metadata
+    (row,), first = pq.read_table(file).to_pylist(), datetime.date(1, 1, 1)
+    assert next(iter(row.values())) == first
+    assert "s" not in row or row["s"]["d"] == row["s"]["ts"].date() == first

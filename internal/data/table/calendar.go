@@ -165,5 +165,8 @@ func (c *Column) HasLegacyTimes() bool {
 	return zoned && !c.mixedTimes
 }
 
+// HasLegacyDates reports whether it has the legacy calendar in a part that is no INT96.
+func (c *Column) HasLegacyDates() bool { return c.calendar[datesTopic].value == legacy }
+
 // HasLegacyInt96 reports whether it has the legacy calendar only for as long as it is stored as INT96.
 func (c *Column) HasLegacyInt96() bool { return c.calendar[int96Topic].value == legacy }

@@ -19,7 +19,7 @@ import (
 
 // An orderedPart is an ordered categorical of pandas or pyarrow. Its order is written only in its dictionary pages.
 type orderedPart struct {
-	file       string // in which it is one
+	file       string // in which it is one, unless it is a partition column
 	categories func() ([]string, error)
 	chosen     bool     // see Chosen
 	enum       []string // its categories, if it is an ENUM of DuckDB's
@@ -53,11 +53,11 @@ func (c *Column) noteOrderedCategories(w *parsedFooter, t columnar.Type, path st
 }
 
 // enumsKey is where the Python package notes the ENUMs of a DuckDB relation, which DuckDB writes as plain text.
-// For each column that has one, it lists the values of each leaf.
+// By the position of each column that has one, since names may repeat, it lists the values of each leaf.
 const enumsKey = "lockstep.enums"
 
-func (c *Column) readEnums(w *parsedFooter, t columnar.Type) {
-	enums, paths := w.enums[t.Name], leafPaths(t, "")
+func (c *Column) readEnums(w *parsedFooter, field int, t columnar.Type) {
+	enums, paths := w.enums[field], leafPaths(t, "")
 	for i := 0; len(enums) == len(paths) && i < len(paths); i++ {
 		if values := enums[i]; values != nil {
 			c.ordered[paths[i]] = &orderedPart{w.URL(), func() ([]string, error) { return values, nil }, true, values}
@@ -65,10 +65,17 @@ func (c *Column) readEnums(w *parsedFooter, t columnar.Type) {
 	}
 }
 
-// lostOrdersKey is where the Python package names the ordered categoricals of a table in memory whose order its file does not keep.
+// lostOrdersKey is where the Python package notes the parts of a table in memory whose order its file does not keep.
+// By the position of each column that has one, it lists a key of lostOrders for each leaf, or "".
 const lostOrdersKey = "lockstep.lost_orders"
 
-var errLostOrder = errors.New("their order is kept only if they are text, and the chunks of the table agree on it")
+var (
+	errBignum  = errors.New("is a BIGNUM, which is ordered only by itself or beside integers: cast it to DOUBLE or VARCHAR")
+	lostOrders = map[string]error{
+		"bignum":     errBignum,
+		"categories": errors.New("their order is kept only if they are text, and the chunks of the table agree on it"),
+	}
+)
 
 // partitionEnumsKey is where an output has the enumValues of its partition columns, by name. Its Arrow schema lacks those columns.
 const partitionEnumsKey = "lockstep.partition_enums"
@@ -77,10 +84,11 @@ const partitionEnumsKey = "lockstep.partition_enums"
 func NotePartitions(metadata map[string]string, byName map[string]*Column) {
 	enums := map[string]string{}
 	for name, c := range byName {
-		if hint := c.arrow[""]; hint != nil {
-			if values, _ := parseEnum(enumValues(hint.Field)); !slices.IsSorted(values) {
-				enums[name] = enumValues(hint.Field)
-			}
+		if p := c.ordered[""]; p != nil && p.file != "" { // pandas and DuckDB too write such a partition as text.
+			continue
+		}
+		if values, err := c.Categories(); err == nil && !slices.IsSorted(values) {
+			enums[name] = spellEnum(values)
 		}
 	}
 	if len(enums) > 0 {
@@ -101,13 +109,13 @@ func (c *Column) readPartitionEnum(noted []string) {
 }
 
 // readLostOrder comes after readArrow, which says whether an output can have the column.
-func (c *Column) readLostOrder(w *parsedFooter, t columnar.Type) {
-	if !slices.Contains(w.lostOrders, t.Name) {
-		return
-	}
-	for _, path := range leafPaths(t, "") {
-		before := c.ordered[path]
-		c.ordered[path] = &orderedPart{file: w.URL(), categories: func() ([]string, error) { return nil, errLostOrder }, chosen: before == nil || before.chosen}
+func (c *Column) readLostOrder(w *parsedFooter, field int, t columnar.Type) {
+	causes, paths := w.lostOrders[field], leafPaths(t, "")
+	for i := 0; len(causes) == len(paths) && i < len(paths); i++ {
+		if err := lostOrders[causes[i]]; err != nil {
+			before := c.ordered[paths[i]]
+			c.ordered[paths[i]] = &orderedPart{file: w.URL(), categories: func() ([]string, error) { return nil, err }, chosen: before == nil || before.chosen}
+		}
 	}
 }
 
@@ -119,6 +127,12 @@ func (c *Column) dropCategories() {
 			c.arrow[path] = hint.loosened()
 		}
 	}
+}
+
+// IsBignum reports whether the values are the text of DuckDB's integers of any length.
+func (c *Column) IsBignum() bool {
+	_, err := c.Categories()
+	return errors.Is(err, errBignum)
 }
 
 // Enum returns the values of an ENUM of DuckDB's in their order, and nil for any other column.
@@ -160,6 +174,9 @@ func (c *Column) categories(path string) (categories []string, err error) {
 	} else if hint := c.arrow[path]; hint != nil {
 		categories, err = parseEnum(enumValues(hint.Field))
 	}
+	if errors.Is(err, errBignum) {
+		return nil, fmt.Errorf("%q %w", c.name+path, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%q has ordered categories, but %w: cast it to VARCHAR for the order of their text", c.name+path, err)
 	}
@@ -177,6 +194,14 @@ func parseEnum(text string) (values []string, _ error) {
 		values, text = append(values, rest[:n]), rest[n:]
 	}
 	return values, nil
+}
+
+func spellEnum(values []string) string {
+	var text []byte
+	for _, v := range values {
+		text = fmt.Appendf(text, "%d;%s", len(v), v)
+	}
+	return string(text)
 }
 
 // Meanings returns the table's Columns, made able to read their Categories when they are first asked, for as long as ctx lasts.

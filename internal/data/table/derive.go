@@ -101,15 +101,15 @@ func (m sparkMark) loosened() sparkMark {
 // Computed returns the meaning of plain values that are computed from some columns. If those are pandas'
 // integers, then so are any integers among these, since pandas would round them beside a NULL.
 func Computed(from ...*Column) *Column {
-	computed, padded, converted := Plain, false, 0.0
+	computed, padded, missing := Plain, false, 0.0
 	for _, c := range from {
 		if p := c.pandas; p != nil && (p.isNullableInteger() || computed == Plain && p.isOneOf("int", "uint") && p.PandasType != "categorical") {
 			computed = &Column{pandas: p, widened: true}
 		}
-		padded, converted = padded || c.padded, cmp.Or(converted, c.converted)
+		padded, missing = padded || c.padded, cmp.Or(missing, c.missing)
 	}
-	if converted != 0 {
-		computed = &Column{pandas: computed.pandas, widened: computed.widened, converted: converted}
+	if missing != 0 {
+		computed = &Column{pandas: computed.pandas, widened: computed.widened, missing: missing}
 	}
 	if padded {
 		return computed.Padded()
@@ -151,7 +151,7 @@ func United(a, b *Column, sameType bool) *Column {
 	both.widened, both.large, both.byArrow = a.widened || b.widened, a.large || b.large, a.byArrow || b.byArrow
 	both.scale, both.longest, both.mixedTimes = commonScale(a, b), max(a.longest, b.longest), a.mixedTimes || b.mixedTimes
 	both.sparkHint, both.byNewSpark, both.sparkVersion = a.sparkHint.and(b.sparkHint), a.byNewSpark || b.byNewSpark, max(a.sparkVersion, b.sparkVersion)
-	both.converted, both.anyUnit, both.anyAge = cmp.Or(a.converted, b.converted), a.anyUnit && b.anyUnit, a.anyAge || b.anyAge
+	both.anyUnit, both.anyAge = a.anyUnit && b.anyUnit, a.anyAge || b.anyAge
 	seen := map[largePart]bool{}
 	for _, c := range []*Column{a, b} {
 		maps.Copy(both.calendar, c.calendar)

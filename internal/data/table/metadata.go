@@ -26,8 +26,8 @@ type Column struct {
 	padded   bool // it may have NULLs for which its dtype in a file did not allow
 	// scale is what a query has multiplied a duration by: 0 if by nothing, and NaN if by no one number.
 	scale float64
-	// converted is the factor by which a ratio of durations, from which the values come, was brought to one unit, or 0.
-	converted float64
+	// missing is the factor that a ratio of durations, from which the values come, still needs to make up for their units, or 0.
+	missing float64
 	// anyUnit says that the values count the units of whichever duration they meet.
 	anyUnit bool
 	// longest bounds a duration's integers: see Longest.
@@ -95,11 +95,11 @@ type statements struct {
 	empty  map[*columnar.Leaf]bool // the leaves of nested fields that have no values
 	arrow  []arrow.Field           // by field, or nil
 	pandas pandasFrame
-	enums  map[string][][]string // see enumsKey
+	enums  map[int][][]string // see enumsKey
 	spark  struct{ Fields []sparkField }
 	geo    struct{ Columns map[string]map[string]any }
 
-	lostOrders     []string          // see lostOrdersKey
+	lostOrders     map[int][]string  // see lostOrdersKey
 	partitionEnums map[string]string // see partitionEnumsKey
 }
 
@@ -222,8 +222,8 @@ func (c *Column) read(w *parsedFooter, field int) error {
 		stated, c.byArrow = &w.arrow[field], true
 	}
 	t := w.types[field]
-	c.readEnums(w, t)
-	defer c.readLostOrder(w, t)
+	c.readEnums(w, field, t)
+	defer c.readLostOrder(w, field, t)
 	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
 }
 

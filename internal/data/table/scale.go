@@ -2,18 +2,20 @@ package table
 
 import (
 	"cmp"
+	"errors"
 	"math"
 
 	"lockstep/internal/data/columnar"
 )
 
-// A duration times 1000 may be a longer one, or the same one in a finer unit. Only what it meets can tell, so the factor is kept.
+// A duration times 1000 may be a longer one, or the same one in a finer unit, and nothing tells which. So a product or
+// a quotient is a number, made of the stored values as in DuckDB. It is never converted, and never written with a unit.
+// Its factor changes no value. It is kept only to refuse a query in which different units would meet unconverted.
 
 // Scaled returns the meaning of a duration's product with a factor, which is NaN if it is not known.
 func (c *Column) Scaled(factor float64) *Column {
 	scaled := *c
 	scaled.scale = cmp.Or(c.scale, 1) * math.Abs(factor)
-	scaled.longest *= math.Abs(factor)
 	return &scaled
 }
 
@@ -28,10 +30,10 @@ func (c *Column) Plus(other *Column) *Column {
 }
 
 func commonScale(a, b *Column) float64 {
-	if a.scale != b.scale {
+	if cmp.Or(a.scale, 1) != cmp.Or(b.scale, 1) {
 		return math.NaN()
 	}
-	return a.scale
+	return cmp.Or(a.scale, b.scale)
 }
 
 // ScaledToOneUnit reports whether the factors of two durations make up for the difference of their units.
@@ -47,23 +49,30 @@ func reaches(factor, conversion float64) bool {
 	return math.Abs(left) < rounding || left*math.Log(conversion) < 0
 }
 
-// MayBeConverted reports whether a duration's factor is enough to give it another unit.
-func (c *Column) MayBeConverted() bool {
-	const toFiner, toCoarser = 1000, 1.0 / 12 // the smallest steps: seconds to milliseconds, and months to years
-	return c.IsScaled() && (reaches(c.scale, toFiner) || reaches(c.scale, toCoarser))
+// Ratio returns the meaning of one duration's stored values divided by those of one in another unit.
+func Ratio(a, b *Column) *Column {
+	stored := &Column{missing: float64(a.Unit()) / float64(b.Unit())}
+	return stored.Times(cmp.Or(a.scale, 1) / cmp.Or(b.scale, 1))
 }
 
-// Ratio returns the meaning of one duration divided by another, once they have the finer of their units.
-func Ratio(a, b *Column) *Column {
-	if a.Unit() == b.Unit() || a.IsScaled() || b.IsScaled() {
+// Times returns the meaning of a Ratio's product with a factor, which is NaN if it is not known.
+func (c *Column) Times(factor float64) *Column {
+	if reaches(math.Abs(factor), c.missing) {
 		return Plain
 	}
-	return &Column{converted: float64(a.Unit()) / float64(b.Unit())}
+	return &Column{missing: c.missing / math.Abs(factor)}
 }
 
-// IsConvertedAgainBy reports whether a factor would repeat what was done to the units of a Ratio.
-func (c *Column) IsConvertedAgainBy(factor float64) bool {
-	return c.converted != 0 && reaches(math.Abs(factor), c.converted)
+// Inverse returns the meaning of 1 divided by a Ratio.
+func (c *Column) Inverse() *Column { return &Column{missing: 1 / c.missing} }
+
+// CheckConverted refuses values of a Ratio whose factors have not made up for its units.
+func (c *Column) CheckConverted() error {
+	if c.missing != 0 {
+		return errors.New("durations in different units are divided, and no constant factor converts them: " +
+			"give them one unit, as in ms / 1000 / s, or cast both to BIGINT")
+	}
+	return nil
 }
 
 // InAnyUnit returns the meaning of plain numbers that count the units of whichever duration they meet, as a constant does.

@@ -264,6 +264,8 @@ func operationOf(e *Expr) operation {
 		return keyOperation
 	case e.Op == OpPartition:
 		return partitioner(e)
+	case e.Op == OpNumbered:
+		return numberer()
 	case e.Op == OpRanked:
 		return ranker(e.Text)
 	case e.Op == OpNot:

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"fmt"
+	"math/big"
 	"strconv"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 // These operations bring a stored value into a form that the other kernels compare and compute with rightly.
 const (
 	OpRanked    Op = "ranked"    // see Ranked. Text has the categories, each in quotes
+	OpNumbered  Op = "numbered"  // see Numbered
 	OpProleptic Op = "proleptic" // see Proleptic
 )
 
@@ -47,6 +49,31 @@ func ranker(text string) operation {
 			fail("%.100q is none of the ordered categories; cast those to VARCHAR to compare their text", args[0].text(i))
 		}
 		return append(dst, key...)
+	})
+}
+
+// Numbered returns the text of a whole number of any length with a prefix by which it sorts as numbers do. Any other string fails.
+func Numbered(e *Expr) *Expr {
+	return &Expr{Op: OpNumbered, Type: Type{Kind: Varchar}, Args: []*Expr{e}}
+}
+
+// Unnumbered undoes Numbered.
+func Unnumbered(e *Expr) *Expr { return must(Call("split_part", e, String(":"), must(Number("2")))) }
+
+func numberer() operation {
+	var n big.Int
+	return building(func(dst []byte, args []*vector, i int) []byte {
+		if _, ok := n.SetString(args[0].text(i), 10); !ok {
+			fail("%.100q is compared with a BIGNUM, and is no whole number; cast both to DOUBLE", args[0].text(i))
+		}
+		text := n.String()
+		dst = fmt.Appendf(dst, "%0*x", rankDigits, 1<<31+int64(n.Sign()*len(text)))
+		if n.Sign() < 0 { // Greater digits come first.
+			for _, digit := range []byte(text[1:]) {
+				dst = append(dst, '0'+'9'-digit)
+			}
+		}
+		return append(append(dst, ':'), text...)
 	})
 }
 

@@ -35,6 +35,13 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 		}
 		return Case(same, expr.NullValue(), args[0])
 	}
+	if ratio := ratioOf(op, args); ratio != nil {
+		e, err := expr.Call(op, args...)
+		if err != nil {
+			return nil, err
+		}
+		return with(e, ratio), nil
+	}
 	if slices.ContainsFunc(args, isSpan) {
 		return ofSpans(op, args)
 	}
@@ -45,10 +52,7 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 			return nil, c.CheckEqualAsStored()
 		}
 	}
-	args, err := convertedOnce(op, mapped(args, proleptic))
-	if err != nil {
-		return nil, err
-	}
+	args = mapped(args, proleptic)
 	e, err := expr.Call(op, args...)
 	if err != nil {
 		return nil, err
@@ -111,10 +115,10 @@ func isSpan(e *expr.Expr) bool { return Of(e).IsSpan() }
 func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 	var ratio *table.Column
 	first, last := isSpan(args[0]), isSpan(args[len(args)-1])
-	switch divides := op == expr.OpDivide || op == expr.OpQuotient; {
+	switch divides := isDivision(op); {
 	case op == expr.OpAdd, op == expr.OpSubtract, op == expr.OpRemainder, divides && first && last:
 		if divides {
-			ratio = table.Ratio(Of(args[0]), Of(args[1]))
+			ratio = table.Plain
 		}
 		if args, err = Aligned(args...); err != nil {
 			return nil, err
@@ -147,11 +151,8 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 			c = c.Plus(Of(arg))
 		case op == expr.OpMultiply:
 			c = c.Scaled(factor(arg))
-		case op == expr.OpDivide || op == expr.OpQuotient:
-			longest := c.Longest()
-			if c = c.Scaled(1 / factor(arg)); math.IsNaN(c.Longest()) { // No whole divisor makes it longer.
-				c = c.WithLongest(longest)
-			}
+		case isDivision(op):
+			c = c.Scaled(1 / factor(arg))
 		}
 	}
 	return like(with(span, c), e), nil
@@ -171,7 +172,7 @@ func factor(e *expr.Expr) float64 {
 // like returns a number as a duration in the units of another. A whole number also gets its width, without which no reader would take it for one.
 // A sum keeps its 128 bits until it is written: see Describable.
 func like(span, number *expr.Expr) *expr.Expr {
-	if number.Type.IsInteger() && number.Type.Kind != expr.HugeInt && span.Type.IsInteger() {
+	if number.Type.IsInteger() && number.Type.Kind != expr.HugeInt && span.Type.IsInteger() && !Of(span).IsScaled() {
 		number = must(expr.Cast(number, span.Type))
 	}
 	return with(number, Of(span).Loosened())

@@ -13,32 +13,49 @@ import (
 
 // Describable changes the columns of an output, and the fields that store them, where a footer could not say what they mean.
 func Describable(columns []*expr.Expr, fields []columnar.Field) {
-	isInt96 := func(l columnar.Leaf) bool { return l.Physical == format.Int96 }
-	oneCalendar := table.HaveOneCalendar(mapped(columns, Of))
-	dated := slices.DeleteFunc(slices.Clone(columns), func(e *expr.Expr) bool { return Of(e).HasLegacyInt96() })
-	isLegacy, settled := slices.ContainsFunc(mapped(dated, Of), (*table.Column).HasLegacyCalendar), besideComputed(dated)
-	for i, column := range columns {
-		e, stored := column, columnar.SchemaOf(fields[i])
+	stored := slices.Clone(columns)
+	for i, e := range columns {
+		schema := columnar.SchemaOf(fields[i])
 		// The kernels make a BLOB of an integer of 128 bits, and Polars needs its fixed width.
-		if widths := Of(e).LostWidths(stored); slices.Max(widths) > 0 {
+		if widths := Of(e).LostWidths(schema); slices.Max(widths) > 0 {
 			e = expr.Column(e.Index, withWidths(e.Type, &widths).WithMeaning(Of(e)))
 		}
-		if Of(e).MayBeConverted() { // A footer has no place for the factor, so its unit could be false.
+		if Of(e).IsScaled() { // The factor may have changed its unit.
 			e = with(e, table.Plain)
 		}
 		if isSpan(e) && e.Type.Kind == expr.HugeInt {
 			e = narrowed(e)
 		}
-		// A footer has one calendar for dates, and one that holds only for what is still an INT96.
-		if !oneCalendar || Of(e).HasLegacyInt96() && !slices.ContainsFunc(stored.Leaves, isInt96) {
+		// A footer's calendar for INT96 holds only for what is still stored so.
+		if Of(e).HasLegacyInt96() && !slices.ContainsFunc(schema.Leaves, func(l columnar.Leaf) bool { return l.Physical == format.Int96 }) {
 			e = proleptic(e)
-		} else if isLegacy && !Of(e).HasLegacyInt96() {
-			e = settled(e)
 		}
-		if e != column {
+		stored[i] = e
+	}
+	for i, e := range inFootersCalendar(stored) {
+		if e != columns[i] {
 			columns[i], fields[i] = e, e.Type.Field(fields[i].Name)
 		}
 	}
+}
+
+// inFootersCalendar gives one calendar to the dates of all columns. What is old only as an INT96 may keep its own.
+func inFootersCalendar(columns []*expr.Expr) []*expr.Expr {
+	meanings := mapped(columns, Of)
+	if !table.HaveOneCalendar(meanings) {
+		return mapped(columns, proleptic)
+	}
+	if !slices.ContainsFunc(meanings, (*table.Column).HasLegacyDates) {
+		return columns
+	}
+	keepsOwn := func(e *expr.Expr) bool { return Of(e).HasLegacyInt96() && !Of(e).HasLegacyDates() }
+	settled := besideComputed(slices.DeleteFunc(slices.Clone(columns), keepsOwn))
+	return mapped(columns, func(e *expr.Expr) *expr.Expr {
+		if keepsOwn(e) {
+			return e
+		}
+		return settled(e)
+	})
 }
 
 // narrowed returns a sum of durations in the width that readers take for a duration. If it may not fit, it is a number of its units, as in DuckDB.

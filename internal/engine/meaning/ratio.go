@@ -1,49 +1,30 @@
 package meaning
 
 import (
-	"errors"
-	"slices"
-
+	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 )
 
-var errConvertedTwice = errors.New("a ratio of durations already has them in one unit, and it is not clear whether this factor is meant to convert them: " +
-	"convert before dividing, as in ms / 1000 / s, or cast both to BIGINT")
+func isDivision(op expr.Op) bool { return op == expr.OpDivide || op == expr.OpQuotient }
 
-// convertedOnce gives a ratio of durations their own units again if the query goes on to convert them, as in ms / s / 1000.
-func convertedOnce(op expr.Op, args []*expr.Expr) (_ []*expr.Expr, err error) {
-	divides := op == expr.OpDivide || op == expr.OpQuotient
-	if len(args) != 2 || !divides && op != expr.OpMultiply {
-		return args, nil
+// ratioOf returns the meaning of a ratio of durations in different units, or of such a ratio's product or quotient, as in ms / s / 1000.
+// For any other call it returns nil.
+func ratioOf(op expr.Op, args []*expr.Expr) *table.Column {
+	if len(args) != 2 || !isDivision(op) && op != expr.OpMultiply {
+		return nil
 	}
-	args = slices.Clone(args)
-	for i, ratio := range args {
-		by := factor(args[1-i])
-		if divides { // 1000 / ratio is the inverse of ratio / 1000.
-			by = 1 / by
-		}
-		if !Of(ratio).IsConvertedAgainBy(by) {
-			continue
-		}
-		own := mapped(ratio.Args, inOwnUnit)
-		if ratio.Op != expr.OpDivide && ratio.Op != expr.OpQuotient || slices.Contains(own, nil) {
-			return nil, errConvertedTwice
-		}
-		if args[i], err = expr.Call(ratio.Op, own...); err != nil {
-			return nil, err
-		}
-		args[i] = with(args[i], nil)
-	}
-	return args, nil
-}
-
-// inOwnUnit returns the duration that inOneUnit was given for an operand of a ratio, or nil if the operand is none.
-func inOwnUnit(e *expr.Expr) *expr.Expr {
-	switch {
-	case e.Op == expr.OpCast && !isSpan(e), e.Op == expr.OpMultiply && isSpan(e): // A table.Ratio has no product of the query's own.
-		return inOwnUnit(e.Args[0])
-	case isSpan(e):
-		return e
+	a, b := Of(args[0]), Of(args[1])
+	switch first, second := a.CheckConverted() != nil, b.CheckConverted() != nil; {
+	case isDivision(op) && a.Unit() > 0 && b.Unit() > 0 && a.Unit() != b.Unit():
+		return table.Ratio(a, b)
+	case isDivision(op) && first:
+		return a.Times(1 / factor(args[1]))
+	case isDivision(op) && second:
+		return b.Inverse().Times(factor(args[0]))
+	case first:
+		return a.Times(factor(args[1]))
+	case second:
+		return b.Times(factor(args[0]))
 	}
 	return nil
 }

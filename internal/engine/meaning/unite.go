@@ -12,6 +12,11 @@ import (
 
 // Aligned returns values that are to meet, in a form in which the same stored value stands for the same thing in all.
 func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
+	for _, v := range values {
+		if err := Of(v).CheckConverted(); err != nil {
+			return nil, err
+		}
+	}
 	values, err := convertedByHand(inOneCalendar(inOneEnum(values)))
 	if err != nil {
 		return nil, err
@@ -116,12 +121,12 @@ func convertedByHand(values []*expr.Expr) ([]*expr.Expr, error) {
 		case !table.ScaledToOneUnit(scaled, c):
 			return nil, fmt.Errorf("%v and %v, and it is not clear whether a factor converts their units: cast both to BIGINT and convert them", scaled, c)
 		case !c.IsScaled():
-			target = c.Loosened()
+			target = c.Loosened().Scaled(1)
 		}
 	}
 	return mapped(values, func(v *expr.Expr) *expr.Expr {
 		if Of(v).IsScaled() {
-			return with(v, target.WithLongest(Of(v).Longest()))
+			return with(v, target)
 		}
 		return v
 	}), nil
@@ -142,7 +147,7 @@ func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
 			continue
 		}
 		if factor := int64(c.Unit() / finest.Unit()); factor > 1 {
-			if slices.ContainsFunc(values, isInAnyUnit) {
+			if slices.ContainsFunc(values, func(v *expr.Expr) bool { return isInAnyUnit(v) || Of(v).IsScaled() }) {
 				return nil, fmt.Errorf("%v and %v, so it is not clear what a number beside both counts: use it with one at a time", c, finest)
 			}
 			n, _ := expr.Number(strconv.FormatInt(factor, 10))
@@ -152,6 +157,9 @@ func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
 			}
 		}
 		values[i] = with(v, finest.Loosened().WithLongest(c.Longest()*float64(c.Unit()/finest.Unit())))
+		if c.IsScaled() {
+			values[i] = with(v, Of(values[i]).Scaled(math.NaN()))
+		}
 	}
 	return values, nil
 }

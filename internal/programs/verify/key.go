@@ -58,6 +58,8 @@ func adoptKeyTypes(on []string, left, right *table) {
 // Checking any other key would take a second evaluator of SQL.
 const aboutKeys = "verify checks only joins on plain columns, and none on expressions, members of structs, structs or lists"
 
+var castsToUUID = map[string]bool{"STRING": true, "ENUM": true, "JSON": true}
+
 // matchKeys finds the key columns of two tables.
 func matchKeys(on []string, left, right *table, salt uint64) (keys [2][]keyColumn, err error) {
 	if len(on) == 0 || len(on) > countMask {
@@ -79,6 +81,9 @@ func matchKeys(on []string, left, right *table, salt uint64) (keys [2][]keyColum
 		l, r := left.Columns[positions[0]], right.Columns[positions[1]]
 		if l.Family == "" || r.Family == "" || l.Family != r.Family && !l.isNull() && !r.isNull() || !l.meansAs(r) {
 			return keys, fmt.Errorf("key %q is %s on the left and %s on the right, which cannot be compared", name, l.withMeaning(), r.withMeaning())
+		}
+		if l.Logical == "UUID" && castsToUUID[r.Logical] || castsToUUID[l.Logical] && r.Logical == "UUID" {
+			return keys, fmt.Errorf("key %q needs a cast from text to UUID; %s", name, aboutKeys)
 		}
 		salts := [3]uint64{mix(salt, uint64(3*i)), mix(salt, uint64(3*i+1)), mix(salt, uint64(3*i+2))}
 		for side, at := range positions {

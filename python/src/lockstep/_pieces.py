@@ -32,6 +32,7 @@ DUCKDB_TYPE = re.compile(r"""("[^"]*"|'[^']*')|\b(TIME WITH TIME ZONE|[A-Z]+)\b(
 CASTS = {"HUGEINT": "DECIMAL(38, 0)", "UHUGEINT": "DECIMAL(38, 0)", "BIGNUM": "VARCHAR", "BIT": "VARCHAR"}
 # Only for these does DuckDB write the pieces, since it gives their pages no checksums.
 NOT_STREAMED = {"UUID", "JSON", "GEOMETRY", "TIME WITH TIME ZONE", "VARIANT"}
+LOST_ORDERS = "lockstep.lost_orders"  # in a footer
 DUCKDB_GROUP = 122_880  # rows, as in its own files. It makes one page of each column's.
 
 
@@ -39,7 +40,7 @@ def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     """Yields pieces of `size` rows. They may need the directory `scratch` until they are written."""
     notes: dict[str, str] = {}
     if _tables._is(table, "duckdb", "DuckDBPyRelation"):
-        notes = _enum_notes(table)
+        notes = _order_notes(table.types)
         kinds = {found[2] for kind in table.types for found in DUCKDB_TYPE.finditer(str(kind))}
         table = _with_casts(table) if kinds & CASTS.keys() else table
         # pyarrow refuses an interval, of which DuckDB's file would drop the microseconds.
@@ -50,7 +51,7 @@ def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     elif _tables._is(table, "pandas", "DataFrame"):  # As in to_parquet, which may keep an index in the metadata alone.
         table = pa.Table.from_pandas(table, preserve_index=any(name is not None for name in table.index.names))
     elif isinstance(table, pa.Table | pa.RecordBatch):
-        table = _in_one_order(_without_ranges(pa.table(table)))
+        table = _in_one_order(_without_row_labels(_without_ranges(pa.table(table))))
     return (partial(_write_arrow, rows, notes) for rows in _slices(table, size))
 
 
@@ -93,19 +94,21 @@ def _with_casts(relation: duckdb.DuckDBPyRelation) -> duckdb.DuckDBPyRelation:
     return relation.select(*columns)
 
 
-def _enum_notes(relation: duckdb.DuckDBPyRelation) -> dict[str, str]:
-    """Returns a footer's entry for internal/data/table. Neither DuckDB's stream nor its file says that an ENUM has an order."""
-    enums = {name: leaves for name, kind in zip(relation.columns, relation.types, strict=True) if any(leaves := _enums(kind))}
-    return {"lockstep.enums": json.dumps(enums)} if enums else {}
+def _order_notes(kinds: list[Any]) -> dict[str, str]:
+    """Returns a footer's entries for internal/data/table. As text, ENUMs and BIGNUMs do not have their order."""
+    notes: dict[str, dict[int, object]] = {}
+    for at, leaves in enumerate(map(_leaves, kinds)):
+        if any(enums := [leaf.children[0][1] if leaf.id == "enum" else None for leaf in leaves]):
+            notes.setdefault("lockstep.enums", {})[at] = enums
+        if any(lost := ["bignum" if str(leaf) == "BIGNUM" else "" for leaf in leaves]):
+            notes.setdefault(LOST_ORDERS, {})[at] = lost
+    return {key: json.dumps(note) for key, note in notes.items()}
 
 
-def _enums(kind: Any) -> list[list[str] | None]:
-    """Returns, for each leaf of a type, its values if it is an ENUM."""
-    if kind.id == "enum":
-        return [kind.children[0][1]]
+def _leaves(kind: Any) -> list[Any]:
     if kind.id in ("struct", "list", "array", "map"):
-        return [leaf for _, child in kind.children if not isinstance(child, int) for leaf in _enums(child)]
-    return [None]
+        return [leaf for _, child in kind.children if not isinstance(child, int) for leaf in _leaves(child)]
+    return [kind]
 
 
 def _quoted(text: str) -> str:
@@ -127,13 +130,14 @@ def _by_duckdb(relation: duckdb.DuckDBPyRelation, size: int, whole: Path, notes:
             db.read_parquet(str(whole), hive_partitioning=False).limit(size, first).create_view("piece")
             db.execute(f"COPY piece TO {_quoted(str(path))} (FORMAT parquet, ROW_GROUP_SIZE {2 * size}{options})")
 
-    # It would shred each piece's variants by that piece's values.
-    unshredded = {name: "NULL" for name, kind in zip(relation.columns, relation.types, strict=True) if str(kind) == "VARIANT"}
-    options = _option("KV_METADATA", notes) + _option("SHREDDING", unshredded)
     size = min(size, DUCKDB_GROUP)
     relation.write_parquet(str(whole))
     with duckdb.connect() as db:
-        count = len(db.read_parquet(str(whole)))
+        written = db.read_parquet(str(whole), hive_partitioning=False)
+        count, names = len(written), written.columns  # It has renamed those that had one name.
+    # It would shred each piece's variants by that piece's values.
+    unshredded = {name: "NULL" for name, kind in zip(names, relation.types, strict=True) if str(kind) == "VARIANT"}
+    options = _option("KV_METADATA", notes) + _option("SHREDDING", unshredded)
     for first in range(0, max(count, 1), size):
         yield partial(write, first)
 
@@ -169,7 +173,7 @@ def _write_arrow(rows: pa.Table, notes: dict[str, str], path: Path) -> None:
 
 def _in_one_order(rows: pa.Table) -> pa.Table:
     """Gives the chunks of each ordered categorical the same categories. Notes in the metadata where a file loses the order."""
-    lost = []
+    lost = {}
     for at, name in enumerate(rows.column_names):
         column = rows.select([at])
         if not (orders := _columns.orders_of(column)):
@@ -177,14 +181,27 @@ def _in_one_order(rows: pa.Table) -> pa.Table:
         try:
             column = _columns.in_one_order(column, orders)
             rows = rows.set_column(at, column.field(0), column[0])
-            is_kept = all(_is_order_kept(_arrow.deserialize(entries)) for _, entries in _columns.orders_of(column))
+            paths = {path for path, entries in _columns.orders_of(column) if not _is_order_kept(_arrow.deserialize(entries))}
         except (TypeError, pa.ArrowNotImplementedError):  # They have no one order, or pyarrow cannot merge such values.
-            is_kept = all(_ascends(_arrow.deserialize(entries)) for _, entries in orders)
-        if not is_kept:
-            lost.append(name)
+            paths = {path for path, entries in orders if not _ascends(_arrow.deserialize(entries))}
+        if paths:
+            lost[at] = _lost_leaves(column[0].type, (name,), paths)
     if not lost:
         return rows
-    return rows.replace_schema_metadata({b"lockstep.lost_orders": json.dumps(lost)} | (rows.schema.metadata or {}))
+    return rows.replace_schema_metadata({LOST_ORDERS.encode(): json.dumps(lost)} | (rows.schema.metadata or {}))
+
+
+def _lost_leaves(t: pa.DataType, path: _arrow.Path, lost: set[_arrow.Path]) -> list[str]:
+    """Returns the note for each leaf of a type. As in `_arrow.rewrite`, a path names only the members of structs."""
+    if isinstance(t, pa.BaseExtensionType):
+        return _lost_leaves(t.storage_type, path, lost)
+    if pa.types.is_dictionary(t):
+        return _lost_leaves(t.value_type, path, lost)
+    if t.num_fields == 0:
+        return ["categories" if path in lost else ""]
+    has_steps = pa.types.is_struct(t) and path not in lost
+    parts = map(t.field, range(t.num_fields))
+    return [note for part in parts for note in _lost_leaves(part.type, (*path, part.name) if has_steps else path, lost)]
 
 
 def _is_order_kept(categories: pa.Array) -> bool:
