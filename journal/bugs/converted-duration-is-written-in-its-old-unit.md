@@ -10,4 +10,6 @@ A ratio forgot that its operands had been brought to one unit. It now remembers.
 
 The cost: `wait // 100` is read back as a number. In the next job, `secs = s` is refused like any number beside a duration, and needs `s::BIGINT`. A conversion of a ratio in steps, as `ms / s / 10 / 100`, is not taken for one.
 
+[A simpler rule](durations-are-still-converted-twice.md) has since made every product a number.
+
 Shown by `test_a_duration_that_may_have_been_converted_is_written_as_a_number` and `test_a_ratio_of_durations_is_converted_once` in `python/tests/test_meaning_edges.py`.

@@ -12,4 +12,6 @@ At first any other factor was refused, and with it `ms < s * 2000`, which 08eb69
 
 The cost: a smaller factor, as in `ms < s * 2`, is refused. Its stored numbers are hardly what is meant, and going by its units would change the answer of `ms < s * 500` without a word. `ms // 1000` by itself is still written as a duration in ms.
 
+[A simpler rule](durations-are-still-converted-twice.md) has since made every product a number.
+
 Shown by `test_a_duration_that_was_converted_by_hand_is_not_converted_again` in `python/tests/test_meaning_edges.py`.
