@@ -302,7 +302,7 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 			return nil, ErrFenced
 		}
 		if config.Job != 0 && !hasRun(found.Log, c.Config.Run) {
-			// The location was restored to before this run, whose workers may have other plans for the same attempts.
+			// If the location was restored, no floor bars this run's workers, and they must not reach the new ones.
 			c.Config.Run = rand.Text()
 		}
 		if config.Job == 0 && c.Config.Takeover {
@@ -320,12 +320,15 @@ func (c *Coordinator) prepare(ctx context.Context, launch func(wire.Job)) (*loca
 	return nil, fmt.Errorf("another coordinator keeps writing the log at %s", out.URL(""))
 }
 
-// hasRun reports whether a coordinator of some run has been in charge of a log.
-func hasRun(log *joblog.History, run string) bool {
-	return slices.ContainsFunc(log.Entries, func(e joblog.Entry) bool {
-		var logged Config
-		return e.Takeover != nil && json.Unmarshal(e.Takeover.Config, &logged) == nil && logged.Run == run
-	})
+// hasRun reports whether a coordinator of some run has been in charge of a log since a person last began or resumed the job.
+func hasRun(log *joblog.History, run string) (found bool) {
+	for _, e := range log.Entries {
+		if t := e.Takeover; t != nil {
+			var logged Config
+			found = found && !t.Resumed || json.Unmarshal(t.Config, &logged) == nil && logged.Run == run
+		}
+	}
+	return found
 }
 
 func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submission location.Submission) error {

@@ -205,7 +205,7 @@ func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (r
 		return ticketSpent
 	case claim.Incarnation < s.floor || claim.Incarnation <= s.incarnation:
 		return "it has been replaced"
-	case m.log.Attempt.Before(hello.Attempt):
+	case m.log.Attempt.Before(hello.Attempt), hello.Opener != "" && hello.Opener != m.log.OpenerOf(hello.Attempt):
 		return aheadOfLog
 	default:
 		if claim.Incarnation.Epoch() == m.log.Epoch { // The store has lost the takeover that had our number.

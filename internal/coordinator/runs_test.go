@@ -174,3 +174,32 @@ func TestOnlyTheRunningLoopOfItsOwnJobIsASignOfLifeToAStandby(t *testing.T) {
 		}
 	}
 }
+
+func TestARunEndsWithTheNextResume(t *testing.T) {
+	var log joblog.History
+	for _, run := range []string{"first", "second"} {
+		log.Entries = append(log.Entries, joblog.Entry{Takeover: &joblog.Takeover{Resumed: true, Config: it.Must(json.Marshal(Config{Run: run}))}})
+	}
+	if hasRun(&log, "first") || !hasRun(&log, "second") {
+		t.Error("the wrong run goes on")
+	}
+}
+
+func TestNoWorkerIsAdoptedWhoseAttemptWasOpenedInAnotherLog(t *testing.T) {
+	savedBy := func(nonce string) harness {
+		s := newHarness(t, 1)
+		s.log.Leader.Nonce = nonce
+		s.finish(1)
+		s.save()
+		return s
+	}
+	start := savedBy("frozen").start(0)
+	hello := helloOf(0, first(0))
+	hello.Attempt, hello.Opener = start.Attempt, start.Opener
+	for nonce, want := range map[string]int{"frozen": 1, "restored": 0} {
+		s := savedBy(nonce).takeOver()
+		if s.Hello(1, hello, Caller{Certified: true}); s.held != want {
+			t.Errorf("the %s log's coordinator has adopted %d workers", nonce, s.held)
+		}
+	}
+}

@@ -52,12 +52,17 @@ type Entry struct {
 	foreign bool
 }
 
+// writer returns the Nonce of the coordinator that wrote e.
+func (e *Entry) writer() string {
+	if e.Takeover != nil {
+		return e.Takeover.Nonce
+	}
+	return e.Follows
+}
+
 // follows reports whether e's writer had read or written that entry, and not another with its number.
 func (e *Entry) follows(before Entry) bool {
-	writer := before.Follows
-	if before.Takeover != nil {
-		writer = before.Takeover.Nonce
-	}
+	writer := before.writer()
 	return e.Follows == writer || e.Follows == "" || writer == ""
 }
 

@@ -41,6 +41,8 @@ type History struct {
 	uncounted time.Duration
 	// floors has the highest that any entry names for a rank.
 	floors map[wire.Rank]wire.Incarnation
+	// openers has the writer of the entry that opened each attempt.
+	openers map[wire.Attempt]string
 	// uncopied has the numbers of the entries that were read without a sound copy.
 	uncopied []uint32
 }
@@ -82,6 +84,9 @@ func (h *History) AsNext(e Entry) Entry {
 	}
 	return e
 }
+
+// OpenerOf returns the Nonce of the coordinator whose entry opened an attempt. Two logs that agree on it are the same up to that entry.
+func (h *History) OpenerOf(a wire.Attempt) string { return h.openers[a] }
 
 // Clock returns the job's clock at the last entry.
 func (h *History) Clock() time.Duration {
@@ -237,7 +242,10 @@ func (h *History) Apply(e Entry) error {
 		h.PlannedFor = h.Leader.Ranks
 	}
 	if h.floors == nil {
-		h.floors = map[wire.Rank]wire.Incarnation{}
+		h.floors, h.openers = map[wire.Rank]wire.Incarnation{}, map[wire.Attempt]string{}
+	}
+	if first || e.Save != nil || e.Redo != nil {
+		h.openers[h.Attempt] = e.writer()
 	}
 	for _, floor := range e.Floors {
 		h.floors[floor.Rank] = max(h.floors[floor.Rank], floor.Incarnation)

@@ -68,7 +68,7 @@ type coordinatorClient struct {
 	// arrived is when a coordinator first took the worker in.
 	arrived time.Time
 	// standing returns what a Hello says of the worker's place in the job.
-	standing func() (_ wire.Attempt, fullRoster bool)
+	standing func() (last control.Start, fullRoster bool)
 	// ahead is called if the job is still being planned, which it is until planning ends.
 	ahead func(planning context.Context, _ *control.Ahead)
 
@@ -230,7 +230,8 @@ func (c *coordinatorClient) sendHello(ctx context.Context, conn *controlConn) (d
 	c.mu.Unlock()
 	if !c.arrived.IsZero() {
 		hello.Age = time.Since(c.arrived)
-		hello.Attempt, hello.FullRoster = c.standing()
+		last, fullRoster := c.standing()
+		hello.Attempt, hello.Opener, hello.FullRoster = last.Attempt, last.Opener, fullRoster
 	}
 	if !c.deadline.IsZero() {
 		hello.Lifetime = time.Until(c.deadline)

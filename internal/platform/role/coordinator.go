@@ -119,10 +119,6 @@ func (f *coordinatorFlags) fillFromEnvironment(flags *flag.FlagSet) (err error) 
 			err = fmt.Errorf("%s cannot be %q", name, value)
 		}
 	})
-	if _, _, noPort := net.SplitHostPort(f.advertise); noPort != nil && f.advertise != "" { // as a job's --advertise has none
-		_, port, _ := net.SplitHostPort(f.listen)
-		f.advertise = net.JoinHostPort(f.advertise, port)
-	}
 	return err
 }
 
@@ -150,7 +146,7 @@ func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *repor
 		if !config.Build.AcceptsCoordinator(f.shown(config)) {
 			return nil, coordinator.ErrOtherBuild
 		}
-		r, err = f.lead(ctx, config.ForStandbyAt(cmp.Or(f.advertise, f.listen)), authority, programs)
+		r, err = f.lead(ctx, config.ForStandbyAt(f.advertised(f.listen)), authority, programs)
 		if errors.Is(err, syscall.EADDRINUSE) { // as when another job's standby is in charge there
 			fmt.Fprintln(os.Stderr, "coordinator: waiting for its port to take over:", err)
 			continue
@@ -160,6 +156,15 @@ func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *repor
 		}
 	}
 	return r, err
+}
+
+// advertised returns the address that workers dial to reach a listener. --advertise may be only a host, as a job's is.
+func (f coordinatorFlags) advertised(listener string) string {
+	if _, _, noPort := net.SplitHostPort(f.advertise); noPort == nil || f.advertise == "" {
+		return cmp.Or(f.advertise, listener)
+	}
+	_, port, _ := net.SplitHostPort(listener)
+	return net.JoinHostPort(f.advertise, port)
 }
 
 // shown is the build that this process shows to a run.
@@ -187,7 +192,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 	}
 	c := coordinator.Coordinator{
 		Config: config, Build: f.shown(config), Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
-		Listener: listener, Address: cmp.Or(f.advertise, listener.Addr().String()),
+		Listener: listener, Address: f.advertised(listener.Addr().String()),
 		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan,
 	}
 	spareMemory(&c)

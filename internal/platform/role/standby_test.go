@@ -3,6 +3,7 @@ package role
 import (
 	"context"
 	"errors"
+	"flag"
 	"io"
 	"net"
 	"testing"
@@ -33,5 +34,14 @@ func TestAStandbyWaitsForItsPort(t *testing.T) {
 	flags := coordinatorFlags{standby: true, out: dir, listen: taken.Addr().String(), events: io.Discard}
 	if _, err := flags.run(ctx, []Program{{}}); !errors.Is(err, coordinator.ErrOver) {
 		t.Errorf("it has given up: %v", err)
+	}
+}
+
+func TestAnAdvertisedHostGetsTheListenersPort(t *testing.T) {
+	for given, want := range map[string]string{"": "[::]:7", "b": "b:7", "b:8": "b:8", "::1": "[::1]:7"} {
+		f := coordinatorFlags{advertise: given}
+		if err := f.fillFromEnvironment(&flag.FlagSet{}); err != nil || f.advertised("[::]:7") != want {
+			t.Errorf("%q gives %q: %v", given, f.advertised("[::]:7"), err)
+		}
 	}
 }
