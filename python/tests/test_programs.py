@@ -258,6 +258,37 @@ def test_ops_in_other_orders_fail_the_job_however_the_object_keeps_its_setting(r
         run(BEST_IN_TWO_ORDERS % member)
 
 
+@pytest.mark.parametrize("test", ['a[by] + own["slack"] >= b[by]', "r.rank >= 0 and a[by] >= b[by]"])
+def test_a_rank_s_own_values_do_not_hide_ops_in_other_orders(run, test):
+    program = f"""
+        def step(r):
+            own = dict(slack=0, log=r.rank)
+            for by in "xy" if r.rank else "yx":
+                r.all_reduce(dict(x=r.rank, y=-r.rank), lambda a, b: a if {test} else b)
+    """
+    with pytest.raises(lockstep.Failed, match="different orders"):
+        run(program)
+
+
+@pytest.mark.parametrize("column", ['state["column"]', "me.column", "slots.column", "both.values"])
+def test_what_an_op_does_not_read_of_its_closure_may_go_round(run, column):
+    program = f"""
+        from types import SimpleNamespace
+        class Slots:
+            __slots__ = ()
+            def __getattr__(self, name): return dict(column="block")[name]
+        class Both(dict):
+            def __init__(self): self.__dict__ = self; self["values"] = "block"
+        def step(r):
+            state, me, slots, both = dict(column="block"), SimpleNamespace(column="block"), Slots(), Both()
+            for i in range(r.ranks):
+                state["block"] = me.block = (r.rank + i) % r.ranks
+                best = r.all_reduce(SimpleNamespace(block=me.block), lambda a, b: a if getattr(a, {column}) >= b.block else b)
+                r.write(dict(best=[best.block - r.ranks]))
+    """
+    assert set(run(program).dataset().to_table()["best"].to_pylist()) == {-1}
+
+
 @pytest.mark.parametrize("helper", ["pick", "Base.best"])
 def test_ops_in_other_orders_fail_the_job_behind_a_function_that_is_given_self(run, helper):
     with pytest.raises(lockstep.Failed, match="different orders"):

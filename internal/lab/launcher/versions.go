@@ -45,12 +45,15 @@ func (h *Host) askForReply(ctx context.Context, q library.Question) (library.Ver
 	if err != nil {
 		return nil, err
 	}
+	asking, answered := context.WithCancel(ctx) // The command may poll its queue for long after that.
+	defer answered()
 	path, answers, mux := "/"+rand.Text(), make(chan library.Versions, 1), http.NewServeMux()
 	mux.HandleFunc("POST "+path, func(_ http.ResponseWriter, r *http.Request) {
 		var answer library.Versions
 		if json.NewDecoder(r.Body).Decode(&answer) == nil {
 			select {
 			case answers <- answer:
+				answered()
 			default:
 			}
 		}
@@ -60,7 +63,7 @@ func (h *Host) askForReply(ctx context.Context, q library.Question) (library.Ver
 	defer func() { _ = server.Shutdown(ctx) }() // The process gets its reply first.
 	url := "http://" + net.JoinHostPort(h.Public, strconv.Itoa(port.Addr().(*net.TCPAddr).Port)) + path
 	for patience := queuedFor; ; patience *= 2 {
-		if _, err := h.ask(ctx, launch.Ticket{Question: &q, ReplyTo: url}); err != nil {
+		if _, err := h.ask(asking, launch.Ticket{Question: &q, ReplyTo: url}); err != nil && len(answers) == 0 {
 			return nil, err
 		}
 		select {

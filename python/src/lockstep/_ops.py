@@ -83,16 +83,37 @@ def _plain(v: Any, depth: int, user: object = None) -> object:
     if isinstance(v, tuple | list):
         parts = v
     elif isinstance(v, dict):
-        parts = v.values()
+        parts = dict.values(v)
     elif isinstance(v, functools.partial):
         parts = v.func, *_bound(v)
     elif isinstance(v, FunctionType):
-        parts = _bound(v)
+        parts = [part for bound in _bound(v) for part in _taken(bound, v)]
     elif callable(v) and not isinstance(v, type | BuiltinFunctionType):
         parts = _attributes(v.__self__, v.__func__) if isinstance(v, MethodType) else _attributes(v, type(v).__call__)
     elif isinstance(user, FunctionType | functools.partial):
         parts = _attributes(v, user)
     return [_plain(part, depth - 1, v) for part in list(itertools.islice(parts, MOST_PARTS if depth else 0))]
+
+
+def _taken(bound: object, user: FunctionType) -> list[Any]:
+    """Returns what a function picks by name out of a value in its closure or, if it does more with that, the value."""
+    if type(bound).__module__.startswith("lockstep."):  # All that tells ranks' `r` apart is their own.
+        return []
+    for variable, cell in zip(user.__code__.co_freevars, user.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # It is not set yet.
+            if cell.cell_contents is bound:
+                picked = [_stored(bound, name) for name in _picks(user.__code__, variable)]
+                return [bound] if any(part is None for part in picked) else picked
+    return [bound]
+
+
+@functools.cache
+def _picks(code: CodeType, variable: str) -> list[str]:
+    """Returns the attribute or key that follows each use of a free variable, or "" where none does."""
+    uses = itertools.pairwise(i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG")
+    after = [then for load, then in uses if load.opname == "LOAD_DEREF" and load.argval == variable]
+    names = [str(then.argval) if then.opname.endswith(("_ATTR", "_CONST")) else "" for then in after]
+    return names + [name for c in code.co_consts if isinstance(c, CodeType) for name in _picks(c, variable)]
 
 
 def _attributes(owner: object, method: object) -> list[Any]:
@@ -120,11 +141,13 @@ def _attributes(owner: object, method: object) -> list[Any]:
 
 
 def _stored(owner: object, name: str) -> Any:
-    """Returns an attribute if it is an entry, a slot or a tuple's field. A property could do anything."""
+    """Returns an attribute if it is an entry, a slot, a tuple's field or a dict's key. A property could do anything."""
     is_field = isinstance(owner, tuple) and name in getattr(owner, "_fields", ())
     if is_field or inspect.ismemberdescriptor(getattr(type(owner), name, None)):
         return getattr(owner, name, None)
-    return getattr(owner, "__dict__", {}).get(name)
+    with contextlib.suppress(AttributeError, KeyError):
+        return object.__getattribute__(owner, "__dict__")[name]  # Unlike getattr, this runs no __getattr__.
+    return dict.get(owner, name) if isinstance(owner, dict) else None
 
 
 @functools.cache

@@ -1,0 +1,21 @@
+"""What a later command learns from a launcher's node."""
+
+import os
+
+from test_identity import put
+from test_nodes import answer
+
+
+def test_a_node_s_name_and_scratch_directory_are_no_settings():
+    uses = "os.environ['NODE_NAME'], os.environ['SCRATCHDIR']"
+    put("home/program.py", f"# lockstep-input:\nimport os\ndef step(r): print({uses}); r.write(dict(v=[1]))")
+    assert answer("NODE_NAME=a SCRATCHDIR=a exec") == answer("NODE_NAME=b SCRATCHDIR=b exec") == [1]
+
+
+def test_a_posted_answer_does_not_wait_for_its_command_to_end():
+    put("home/program.py", "# lockstep-input:\ndef step(r): r.write(dict(v=[1]))")
+    assert answer("exec") == [1]
+    # The first question finds it silent, and the second has the answer posted.
+    put("scheduler", '"$@" >/dev/null 2>&1; if ! mkdir asked; then sleep 30; touch waited; fi')
+    assert answer("sh scheduler") == [1]
+    assert not os.path.exists("waited")
