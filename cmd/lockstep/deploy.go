@@ -37,7 +37,10 @@ function's runtime to Python. The source itself travels with each job.`,
 			if target.Function == "" && target.Zip == "" {
 				return refusal{errors.New("--lambda and --zip name nothing: give a function, a URL or both")}
 			}
-			target.Arch = archFor(cmd, target.Function, target.Arch)
+			var err error
+			if target.Arch, err = archFor(cmd, target.Function, target.Arch); err != nil {
+				return refusal{fmt.Errorf("%w: deploy to each by itself, or give --arch", err)}
+			}
 			var code deploy.Code
 			add := addProgram
 			if isPython(paths[0]) {
@@ -68,11 +71,12 @@ function's runtime to Python. The source itself travels with each job.`,
 }
 
 // archFor returns a function's own processor, unless --arch was given or there is none to ask.
-func archFor(cmd *cobra.Command, function string, flag deploy.Arch) deploy.Arch {
+func archFor(cmd *cobra.Command, function string, flag deploy.Arch) (deploy.Arch, error) {
 	if cmd.Flags().Changed("arch") || function == "" {
-		return flag
+		return flag, nil
 	}
-	return cmp.Or(deploy.ArchOf(cmd.Context(), function), flag)
+	own, err := deploy.ArchOf(cmd.Context(), function)
+	return cmp.Or(own, flag), err
 }
 
 // addProgram adds the files of the program at path to a function's code.

@@ -185,7 +185,12 @@ func TestGapALineThatIsNotUnderstoodHasNoReportIfItsFileHoldsOtherText(t *testin
 func TestADeploymentKeepsItsFunctionsProcessor(t *testing.T) {
 	var update struct{ Architectures []string }
 	lambda := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		json.NewDecoder(r.Body).Decode(&update)
+		if json.NewDecoder(r.Body).Decode(&update); strings.Contains(r.URL.Path, "/intel/") {
+			w.Write([]byte(`{"Architectures": ["x86_64"]}`))
+			return
+		} else if strings.HasSuffix(r.URL.Path, "/denied/configuration") {
+			w.WriteHeader(http.StatusForbidden)
+		}
 		w.Write([]byte(`{"Architectures": ["arm64"], "Runtime": "provided.al2023", "Configuration": {"LastUpdateStatus": "Successful"}}`))
 	}))
 	for name, value := range map[string]string{"ENDPOINT_URL": lambda.URL, "REGION": "us-east-1", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
@@ -194,9 +199,17 @@ func TestADeploymentKeepsItsFunctionsProcessor(t *testing.T) {
 	module := t.TempDir()
 	os.WriteFile(module+"/go.mod", []byte("module ours\n"), 0o666)
 	os.WriteFile(module+"/main.go", []byte("package main\nfunc main() {}\n"), 0o666)
-	root := rootCommand()
-	root.SetArgs([]string{"deploy", module, "--lambda", "worker"})
-	err := root.ExecuteContext(t.Context())
+	deploy := func(functions string) error {
+		root := rootCommand()
+		root.SetArgs([]string{"deploy", module, "--lambda", functions})
+		return root.ExecuteContext(t.Context())
+	}
+	for _, functions := range []string{"worker,intel", "denied"} {
+		if err := deploy(functions); err == nil || !strings.Contains(err.Error(), "--arch") {
+			t.Errorf("%s gave %v", functions, err)
+		}
+	}
+	err := deploy("worker")
 	if lambda.Close(); err != nil || strings.Join(update.Architectures, ",") != "arm64" {
 		t.Errorf("the function now has %v: %v", update.Architectures, err)
 	}

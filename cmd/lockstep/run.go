@@ -57,12 +57,16 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 				if !cmd.Flags().Changed("recovery") {
 					job.Recovery = lockstep.RecoveryRound // Such steps are seldom deterministic.
 				}
+				if job.launcher != "" { // This machine must not answer for the nodes, and only a coordinator can ask them.
+					cmd.SetContext(library.WithWorkers(cmd.Context(), func(context.Context, library.Question) []library.Versions { return nil }))
+				}
 				if err == nil && !job.isRemote() {
 					_, err = exec.LookPath(library.Interpreter())
 				}
 			} else {
 				var remove func()
-				if remove, err = job.setExecutables(cmd.Context(), paths[0], archFor(cmd, job.function, arch)); err == nil {
+				arch, _ = archFor(cmd, job.function, arch) // A wrong guess only refuses the job.
+				if remove, err = job.setExecutables(cmd.Context(), paths[0], arch); err == nil {
 					defer remove()
 				}
 			}

@@ -83,7 +83,7 @@ var (
 	variableInText = regexp.MustCompile(`(?m)['"](\w+)['"]|\$\{?(\w+)|^[ \t]+(\w+): *\w`)
 	ignoresCase    = regexp.MustCompile(`\.(lower|upper|casefold)\b|BaseSettings`)
 	// localTime matches the ways to it in the standard library and in those of tables, and the ways to compute a name.
-	localTime = regexp.MustCompile(`(?i)local.?time|mktime|str[fp]time|ctime|timestamp|time.?zone|altzone|daylight|tz|FromTicks|` +
+	localTime = regexp.MustCompile(`(?i)local.?time|mktime|str[fp]time|ctime|timestamp|time.?zone|altzone|daylight|tz|FromTicks|dateutil|datetime|_dates|date_range|` +
 		`\b(now|today|zipfile|make_archive|getattr|attrgetter|methodcaller|eval|exec)\b`)
 )
 

@@ -359,6 +359,14 @@ def test_a_job_that_uses_no_local_time_resumes_in_another_zone(monkeypatch, libr
     assert answer() == [1, 1]
 
 
+@pytest.mark.parametrize("parse", ["dateutil.parser.parse", "pandas.to_datetime"])
+def test_the_zone_counts_if_a_program_parses_dates(monkeypatch, parse):
+    fail_in_round_two(f"# lockstep-input:\nimport {parse.rpartition('.')[0]}", f"{parse}('2020-01-01 12:00').hour")
+    monkeypatch.setenv("TZ", "XYZ-9")
+    with pytest.raises(lockstep.Refused, match="variable TZ"):
+        run()
+
+
 def test_the_zone_counts_if_a_library_may_use_it(monkeypatch):
     put(f"{SITE}/rates.py", "import time\nv = time.localtime(0).tm_hour")
     fail_in_round_two("# lockstep-input:\nimport rates", "rates.v")

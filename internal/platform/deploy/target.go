@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -91,21 +92,29 @@ func (t Target) update(ctx context.Context, name string, packed []byte, runtime 
 // askTimeout is how long a job waits to learn its function's processor.
 const askTimeout = 10 * time.Second
 
-// ArchOf returns a function's processor, or that of the first in a list, or "" if Lambda does not say.
-func ArchOf(ctx context.Context, function string) Arch {
+// ArchOf returns the processor of a list of functions, or "" if Lambda does not say. Beside an error, it returns that of the first.
+func ArchOf(ctx context.Context, functions string) (first Arch, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	settings, err := config.LoadDefaultConfig(ctx)
 	if err != nil {
-		return ""
+		return "", err
 	}
-	answer, err := lambda.NewFromConfig(settings).GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &launch.Functions(function)[0]})
-	for arch, name := range architectures {
-		if err == nil && slices.Contains(answer.Architectures, name) {
-			return arch
+	for _, function := range launch.Functions(functions) {
+		answer, err := lambda.NewFromConfig(settings).GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &function})
+		if err != nil {
+			return first, fmt.Errorf("asking for the processor of function %q: %w", function, err)
+		}
+		for arch, name := range architectures {
+			if !slices.Contains(answer.Architectures, name) {
+				continue
+			}
+			if first = cmp.Or(first, arch); first != arch {
+				return first, fmt.Errorf("function %q has another processor than the first", function)
+			}
 		}
 	}
-	return ""
+	return first, nil
 }
 
 func (c *Code) runtime() types.Runtime {
