@@ -49,6 +49,16 @@ A full join can be broadcast after all, if it has a condition, since it then bec
 No bug. About 3,000 jobs ran while it was written, on a machine with up to ten times as much work as cores, and none was wrong, failed or hung through a fault of the engine.
 Its own mistakes were all of coverage. Row groups were too small to be copied. Faults were used up before a spilled join reached its parts. A full join with a broadcast never shared a step with buckets.
 
+It does find the two old bugs when `make mutants` puts them back, from seed 0 and with all paths drawn alike. Both jobs recovered.
+
+| Bug | After about | Shown as |
+|---|--:|---|
+| Flags are told another morsel's keys | 200 jobs | "a morsel has told other keys than it had asked for" |
+| Batches end by the worker's memory | 160 jobs | "a morsel has given some buckets other pieces than were counted" |
+
+We knew both when we shaped the tables. The second did not show in the first 33 jobs with slabs. Jobs are now stopped more often while they recover, and resumed more often with other memory.
+Eight more mutants lose, add or change one flag, key or row at a time. Each fails the 63 jobs, and none of those commits wrong rows.
+
 It has at most 9 workers, no NAT and no S3, and it does not kill the coordinator or partition the output. The fault runs have those.
 
 ## The table
