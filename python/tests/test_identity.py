@@ -387,6 +387,7 @@ def function(start_s3, monkeypatch):
             if self.headers.get("X-Amz-Invocation-Type") == "Event":
                 payloads.append(payload)
                 settings = {"AWS_LAMBDA_RUNTIME_API": address, "LOCKSTEP_PACKAGES": str(os.path.exists("deployed"))}
+                settings |= configuration.get("Environment", {}).get("Variables", {})
                 workers.append(subprocess.Popen(["lockstep"], env=os.environ | settings))
             self.answer(202)
 
@@ -419,6 +420,17 @@ def test_a_function_s_code_stands_for_its_libraries(function):
     submit("b")
     with pytest.raises(lockstep.Refused, match="GetFunctionConfiguration"):
         submit("b")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no worker can be asked on Lambda")
+def test_gap_a_function_s_variable_is_a_part_of_the_job(function):
+    submit, configuration = function
+    put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['DEPTH']]})")
+    configuration["Environment"] = {"Variables": {"DEPTH": "1"}}
+    submit("a")
+    configuration["Environment"] = {"Variables": {"DEPTH": "2"}}
+    with pytest.raises(lockstep.Refused):
+        submit("a")
 
 
 def test_a_job_outlasts_a_refused_question_about_its_function(function):

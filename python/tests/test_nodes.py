@@ -100,3 +100,23 @@ def test_a_finished_job_s_command_says_that_it_cannot_tell_while_no_node_answers
         answer(launcher)
     os.remove("down")
     assert answer(launcher) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is taken for a task's number")
+def test_gap_a_variable_in_which_workers_differ_is_a_part_of_the_job():
+    put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['COPY'][:3]]})")
+    assert answer("COPY=old/$$ exec", workers=2) == ["old", "old"]
+    with pytest.raises(lockstep.Refused):
+        answer("COPY=new/$$ exec", workers=2)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a node knows whether its libraries have changed")
+def test_gap_a_finished_job_is_reported_while_no_node_answers():
+    put("home/program.py", "# lockstep-input:\ndef step(r): r.write({'v': [1]})")
+    launcher = "test ! -e down && exec"
+    answer(launcher)
+    put("down")
+    try:
+        assert answer(launcher) == [1]
+    except lockstep.Failed as failure:
+        pytest.fail(str(failure))
