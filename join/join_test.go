@@ -322,6 +322,40 @@ func TestAJoinThatIsResumedWithLessMemoryRunsNoRoundThatWasPlannedForMore(t *tes
 	}
 }
 
+func TestAJoinThatIsResumedWithAnotherExchangeUsesItAtOnce(t *testing.T) {
+	ways := [2]lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore}
+	for _, by := range plans {
+		for n := range 8 {
+			stop, before, after := 1+n/2, ways[n%2], ways[1-n%2]
+			t.Run(fmt.Sprint(by, stop, after), func(t *testing.T) {
+				t.Parallel()
+				c := skewed()
+				c.args.Plan, c.args.How, c.args.MinRounds = by, Full, 4
+				c.options.Out, c.options.Exchange = t.TempDir(), before
+				c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
+				c.options.Args, _ = json.Marshal(c.args)
+				stopping := around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error {
+					if r.Number() == stop {
+						return lockstep.Fatal(errors.New("interrupted"))
+					}
+					return step(ctx, r)
+				})
+				if _, err := locksteptest.Run(t, stopping, c.options).Wait(); err == nil {
+					t.Fatal("the job was not interrupted")
+				}
+				c.options.Exchange = after
+				c.check(t, locksteptest.Run(t, around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error {
+					var task struct{ ThroughStore bool }
+					if err := json.Unmarshal(r.Common(), &task); err != nil || task.ThroughStore != (after == lockstep.ExchangeStore) {
+						t.Errorf("round %d has the old exchange: %v", r.Number(), err)
+					}
+					return step(ctx, r)
+				}), c.options))
+			})
+		}
+	}
+}
+
 // Each new worker loads its partition, so with short lives a slow link carries little else.
 func TestOnASlowLinkAPartitionIsSavedCompressedThoughTheShuffleIsNot(t *testing.T) {
 	saved := func(linkRate int64) int64 {

@@ -140,6 +140,9 @@ const InputsTouched = "an input was written or moved, and may have had other con
 // Crashed is a fourth.
 const Crashed = "a worker was killed for its memory or crashed, so it is planned smaller"
 
+// OtherExchange is a fifth.
+const OtherExchange = "it was planned for another way to exchange rows"
+
 // Plan is what a program decided for one round. Its Label is escaped, and its Notes are as JSON has them.
 type Plan struct {
 	Label   string        `json:"label,omitempty"`
@@ -153,6 +156,8 @@ type Plan struct {
 	MaxRows int64         `json:"max_rows,omitempty"`
 	Memory  int64         `json:"memory,omitempty"`
 	Notes   report.Notes  `json:"notes,omitempty"`
+	// Exchange is the job's when the plan was made.
+	Exchange string `json:"exchange,omitempty"`
 	// Constant is stored only in the first entry. A History gives it to every later plan.
 	Constant []byte `json:"constant,omitempty"`
 	// ReplaceSlow has a worker replaced if it holds the others up.

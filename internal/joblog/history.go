@@ -189,7 +189,7 @@ func (h *History) Replans() (n int) {
 		switch {
 		case e.Save != nil, e.Takeover != nil && e.Takeover.Resumed:
 			n = 0
-		case e.Redo != nil && e.Next != nil && !slices.Contains([]string{LessMemory, OtherSize, InputsTouched, Crashed}, e.Redo.Reason):
+		case e.Redo != nil && e.Next != nil && !slices.Contains([]string{LessMemory, OtherSize, InputsTouched, Crashed, OtherExchange}, e.Redo.Reason):
 			n++
 		}
 	}
