@@ -109,6 +109,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [delta-txn-expires](delta-txn-expires.md): On a Delta table with `delta.setTransactionRetentionDuration`, a txn that was repeated after that time was committed twice.
 - [deploy-changes-the-processor](deploy-changes-the-processor.md): Without `--arch`, `deploy` changed a function's processor and said nothing.
 - [deploy-drops-build-tags](deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
+- [deploy-still-changes-a-processor](deploy-still-changes-a-processor.md): `deploy` gave all functions of a list the first one's processor, and took x86_64 if it could not ask.
 - [deploy_keeps_the_handler](deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [deploy-names-another-key](deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
 - [detached-process-hangs-the-command](detached-process-hangs-the-command.md): The command waited for as long as a process lived that a step had detached.
@@ -188,6 +189,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fuzz-fails-at-its-time-limit](fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [gateways-499-ends-a-job](gateways-499-ends-a-job.md): A gateway's status 425, 460 or 499 failed a job, or refused it if it met the first listing.
+- [glob-behind-a-linked-directory-gains-a-column](glob-behind-a-linked-directory-gains-a-column.md): After `cd` through a link to `day=2024-01-01`, the glob `*.parquet` has the column `day`, which it lacked in 08eb69c1.
 - [glob-beside-a-table-fails-its-commit](glob-beside-a-table-fails-its-commit.md): A job that read `lake/*/monday.parquet` failed with "has changed since the job read it" when another writer committed to `lake/all`, of which it had read nothing.
 - [glob-reads-a-failed-spark-append](glob-reads-a-failed-spark-append.md): A glob such as `part*.parquet` or `day*/*.parquet` read the files of a Spark job that had not finished.
 - [go-values-change-without-an-error](go-values-change-without-an-error.md): An infinite date was read as one in the year 5881580, a -0.0 with `omitempty` lost its sign, and a NaN lost its payload.
@@ -341,6 +343,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [one-host-without-its-mount-ends-a-join](one-host-without-its-mount-ends-a-join.md): A job on lab hosts failed if one of them lacked the shared output folder or had it read-only, and could leave half of its files visible.
 - [one-word-switches-the-shuffles-check-off](one-word-switches-the-shuffles-check-off.md): One value that is no number to Arrow, such as `''`, switches off a shuffle's check for keys that round alike, so DuckDB's join can lack rows.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
+- [op-bound-to-a-dict-or-an-object-fails-a-right-program](op-bound-to-a-dict-or-an-object-fails-a-right-program.md): The check for ops in different orders failed right programs, and crashed on two kinds of settings object.
 - [op-of-an-object-with-own-state-is-refused](op-of-an-object-with-own-state-is-refused.md): A right Python program failed if it reduced with a method of an object, and an attribute that the method never used went round the ranks.
 - [opposite_directions](opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [ops-of-slots-or-a-dict-mix-their-values](ops-of-slots-or-a-dict-mix-their-values.md): Ranks that reduced with two objects' methods in different orders got wrong values if the setting was in a slot, a tuple's field or a dict, or the method was wrapped by `functools`.
@@ -400,6 +403,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [polars-cannot-read-its-own-nested-categories](polars-cannot-read-its-own-nested-categories.md): Polars panicked on an output that had its categories in a list, an array or a struct.
 - [polars-objects-become-addresses](polars-objects-become-addresses.md): A Polars column of Python objects was shuffled and written as the objects' addresses.
 - [port-is-taken-before-its-service-listens](port-is-taken-before-its-service-listens.md): A job failed because another process took a port that it had set aside.
+- [posted-answer-waits-for-the-launchers-end](posted-answer-waits-for-the-launchers-end.md): With `sbatch-worker.sh` and a `--round-timeout` of a minute, a Python job's command could not be repeated.
 - [print-swallows-events](print-swallows-events.md): What a Go program printed without a newline swallowed the next event.
 - [printing-step-fails-after-head](printing-step-fails-after-head.md): A Python step that printed failed its job with `BrokenPipeError` once the command's output had no reader.
 - [probe-poisons-location](probe-poisons-location.md): A location that was once refused for a store without create-once stayed refused when the store had it.
@@ -421,6 +425,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [queued-data-starves-the-control-connection](queued-data-starves-the-control-connection.md): On links of 350 kbit/s or less, healthy workers were replaced as "stopped answering", and some still are as "cut off".
 - [quota-asked-of-one-host](quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
 - [queue-is-not-found](queue-is-not-found.md): A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`.
+- [ranks-own-value-hides-mixed-ops](ranks-own-value-hides-mixed-ops.md): Ranks that used two ops in different orders got wrong values with status 0, if the op also named `r.rank` or a dict that held a value of the rank's own.
 - [ranks-that-had-workers-are-said-to-have-had-none](ranks-that-had-workers-are-said-to-have-had-none.md): A job that gave up on its first workers counted ranks that had had one among those that had not.
 - [read-misses-a-partition-that-was-away](read-misses-a-partition-that-was-away.md): If a partition was moved out of a table just after a Python job had listed it, and back during round 1, the job succeeded without its rows.
 - [read-wraps-far-int96-dates](read-wraps-far-int96-dates.md): `r.read` wrapped every INT96 timestamp outside the years 1677 to 2262, and the job ended with status 0.
@@ -461,6 +466,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rerun-passes-over-an-unfinished-night](rerun-passes-over-an-unfinished-night.md): A command that was run again reported last night's result as finished, although its table now held the output of a job that had failed.
 - [reset-delays-a-handover](reset-delays-a-handover.md): A dismissed worker whose connection was reset, and not closed, was waited for as if it might come back, so its successor came 2.5 s after the others.
 - [restore-that-was-cut-short-blocks-its-job](restore-that-was-cut-short-blocks-its-job.md): An unfinished job's own file was taken for a stranger's if it had the wrong size, so that its command was refused.
+- [restored-log-still-adopts-a-frozen-runs-workers](restored-log-still-adopts-a-frozen-runs-workers.md): If a backup was made during a run that later froze, that run could wake after a restore and go on with workers whose state was of a round in no log.
 - [restored-log-takes-a-frozen-runs-entries](restored-log-takes-a-frozen-runs-entries.md): A run that was frozen while its location was restored and resumed could save on top of entries that it had never read, and the join ended with rows missing or doubled.
 - [resume-ignores-exchange-store](resume-ignores-exchange-store.md): A job that was resumed with `--exchange store` still sent its current round's rows between workers.
 - [resume-keeps-an-earlier-versions-wrong-rows](resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
@@ -491,6 +497,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [saved-go-value-comes-back-changed](saved-go-value-comes-back-changed.md): An `int` in a `map[string]any` came back a `uint64`, and a pointer to a nil slice came back nil, both without an error.
 - [saves-before-a-milestone](saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
 - [schema-fuzz-test](schema-fuzz-test.md): The fuzz test of Arrow schemas failed by its own mistake.
+- [scratch-variable-of-a-node-refuses-a-resume](scratch-variable-of-a-node-refuses-a-resume.md): A Python job could not be resumed if a step had looked up `SCRATCHDIR` or `NODE_NAME`, and all its workers had had one value.
 - [seaweedfs-lost-files-at-a-vacuum](seaweedfs-lost-files-at-a-vacuum.md): Committed files on SeaweedFS became unreadable when it vacuumed, since a hedged completion had deleted their chunks.
 - [second-caller-of-a-txn-is-refused](second-caller-of-a-txn-is-refused.md): Of two callers that began one txn at once from different inputs, one was refused, though the same call then succeeded.
 - [second-ctrl-c-lets-the-standby-finish](second-ctrl-c-lets-the-standby-finish.md): A second Ctrl-C let a standby finish the job that the first had stopped.
@@ -540,6 +547,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [stalled-body-is-read-for-ever](stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
 - [stalled-upload-never-makes-a-rank-late](stalled-upload-never-makes-a-rank-late.md): A rank whose last upload the store never answered did not leave its rows, and held its round up for 93 s.
+- [standby-advertises-a-host-with-no-port](standby-advertises-a-host-with-no-port.md): A standby with `LOCKSTEP_ADVERTISE=HOST` and no `--listen` took over at an address that no worker could dial.
 - [standby-finds-its-port-taken-too-late](standby-finds-its-port-taken-too-late.md): A standby whose port was taken exited at the moment that it was needed.
 - [standby-in-another-directory-fails-a-program](standby-in-another-directory-fails-a-program.md): A standby that took over a Python job with a relative input ended it, saying that the input had no files or had changed.
 - [standby-miscounts-the-gap](standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
@@ -573,6 +581,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [stray-file-fails-an-overwrite-too-late](stray-file-fails-an-overwrite-too-late.md): `--overwrite` removed the earlier output, and then failed for a file that it could have seen before.
 - [string-of-a-delta-table-is-compared-as-an-enum](string-of-a-delta-table-is-compared-as-an-enum.md): A string column of a Delta or Iceberg table was compared in the order of the categories that its first writer had left in the files.
 - [stuck-command-ignores-ctrl-c](stuck-command-ignores-ctrl-c.md): Ctrl-C did not end a command whose lab or terminal was stuck.
+- [submitter-answers-for-a-launchers-nodes](submitter-answers-for-a-launchers-nodes.md): A finished Python job was reported with status 0 though its nodes' variable had changed, if the command was interrupted.
 - [submitter-deadlocks-in-a-takeover](submitter-deadlocks-in-a-takeover.md): The command hung for good, deaf to Ctrl-C, if many events came while it started a coordinator.
 - [success-alone-in-an-emptied-location](success-alone-in-an-emptied-location.md): `_SUCCESS` can appear alone in an S3 location that has just been emptied.
 - [success-is-not-synced-after-a-takeover](success-is-not-synced-after-a-takeover.md): A job was reported committed although nobody had synced its `_SUCCESS`.
@@ -651,5 +660,6 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
 - [write-needs-four-times-the-table](write-needs-four-times-the-table.md): A Python step that wrote or sent a table of half of `r.memory` got its worker killed for its memory.
 - [yield-loses-answered-calls](yield-loses-answered-calls.md): A Go program with `Serve` could lose or double work, with status 0, if its job gave its places in the quota back in the middle of a round.
+- [zone-of-dateutil-gets-the-old-answer](zone-of-dateutil-gets-the-old-answer.md): A job that parsed "12:00 JST" with dateutil was resumed under another `TZ`, and committed a mixture.
 - [zoned-nanoseconds-cast-to-the-next-day](zoned-nanoseconds-cast-to-the-next-day.md): A time with a zone in the last 500 ns of a day became the next day's DATE.
 - [zoned-time-minus-months-and-hours](zoned-time-minus-months-and-hours.md): `taken - INTERVAL '1 month 12 hours'` was up to two days off DuckDB's answer near a month's end, if the time had a zone.

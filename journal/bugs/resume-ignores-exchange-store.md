@@ -8,6 +8,8 @@ A job that was resumed with `--exchange store` still sent its current round's ro
 
 **Cause.** The way of the exchange is a part of the logged plan, and a resume plans a round again only for other ranks or less memory.
 
-**Open.** No fix has been tried yet.
+**Fix.** A logged plan names the exchange that it was made for. If it goes by the workers' memory, as those of joins and queries do, it is planned again for another. Neither the coordinator nor the planner takes that for a round that was too long.
 
-**Test.** [Its script](../../test/known/testdata/slow/resume-ignores-exchange-store.py) is expected to fail. `make known` runs it.
+**Cost.** One more plan and log entry in such a resume. Plans without the new field open as before.
+
+**Test.** `TestAJoinThatIsResumedWithAnotherExchangeUsesItAtOnce`, in both directions.
