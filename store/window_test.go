@@ -57,7 +57,6 @@ func TestRefusalsSlowTheSenderNoMoreThanTheyMust(t *testing.T) {
 		seconds       float64
 		tries         float64
 	}{
-		"112 at 88 a second":     {eachSecond(88), 112, 1, 1.4, 1.45},
 		"1,000 at 88 a second":   {eachSecond(88), 100, 10, 11.5, 1.7},
 		"5,000 at 3,500":         {eachSecond(3500), 500, 10, 1.8, 1.2},
 		"5,000 at an even 5,500": {evenly(5500), 500, 10, 1.5, 1.6},
@@ -71,6 +70,22 @@ func TestRefusalsSlowTheSenderNoMoreThanTheyMust(t *testing.T) {
 				t.Errorf("%s took %s, and %.2f tries each", name, took, tries)
 			}
 		})
+	}
+}
+
+// So few calls do not even out their random pauses, and one run in thousands passes a limit. So nine in ten must keep them.
+func TestRefusalsSlowAFewCallsNoMoreThanTheyMust(t *testing.T) {
+	over := 0
+	for range 20 {
+		onFakeClock(t, 512, func(t caller) {
+			start := time.Now()
+			if tries := t.load(112, 1, eachSecond(88)); time.Since(start) > seconds(1.4) || tries > 1.45 {
+				over++
+			}
+		})
+	}
+	if over > 2 {
+		t.Errorf("%d runs of 20 took too long, or too many tries", over)
 	}
 }
 

@@ -107,7 +107,7 @@ func (f *File) setExtents(extents []extent) {
 		least, most := integerBounds(first.least, first.greatest, f.Schema.Leaves[leaf].Physical)
 		asFirst := first.greatest != nil && e.low.value != nil && e.least == least && e.most == most &&
 			bytes.Equal(e.low.value, first.least) && bytes.Equal(e.high.value, first.greatest)
-		dst = mem.AppendNumbers(dst, bitsOf(asFirst, e.valued, e.nulls, e.bounded, e.low.exact, e.high.exact, e.varies, e.uncounted))
+		dst = mem.AppendNumbers(dst, bitsOf(asFirst, e.valued, e.nulls, e.bounded, e.low.exact, e.high.exact, e.varies, e.uncounted, e.nullValues))
 		if asFirst {
 			return dst
 		}
@@ -123,7 +123,7 @@ func (f *File) setExtents(extents []extent) {
 func (f *File) extent(leaf int) (e extent) {
 	in := f.extents.at(leaf)
 	var asFirst bool
-	setFlags(in.Number(), &asFirst, &e.valued, &e.nulls, &e.bounded, &e.low.exact, &e.high.exact, &e.varies, &e.uncounted)
+	setFlags(in.Number(), &asFirst, &e.valued, &e.nulls, &e.bounded, &e.low.exact, &e.high.exact, &e.varies, &e.uncounted, &e.nullValues)
 	if asFirst {
 		first := f.firstBounds(leaf)
 		e.low.value, e.high.value = first.least, first.greatest
