@@ -225,6 +225,17 @@ def test_a_partition_that_spark_reads_in_its_own_zone_keeps_its_spelling(mode):
     assert spelled == ["1970-01-01 00:00:00", "1970-01-01 00:00:00", "1970-01-01T00:00:00.000000Z"]
 
 
+@pytest.mark.parametrize("mode", ["replace-partitions", "overwrite"])
+def test_a_partition_with_and_without_a_zone_is_not_merged(mode):
+    rows, how = write_as_spark_in_tokyo(), {"out": "delta", "workers": 1, "no_namespaces": True}
+    later = pa.table({"k": [2], "t": [10**6]}, rows.schema)
+    lockstep.sql("SELECT * FROM t", tables={"t": pa.concat_tables([rows, later])}, mode="append", **how)
+    with pytest.raises(lockstep.Refused, match="both with and without a zone"):
+        lockstep.sql("SELECT * FROM t", tables={"t": "delta"}, mode=mode, **how)
+    assert Delta().version() == 2
+    assert lockstep.sql("SELECT * FROM t WHERE k = 2", tables={"t": "delta"}, mode=mode, **how).rows == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_gap_for_a_partition_that_spark_reads_in_its_own_zone():
     write_as_spark_in_tokyo()

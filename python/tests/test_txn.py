@@ -289,9 +289,62 @@ def test_the_path_of_an_imported_file_replaces_no_rows_of_another_job(keys, mode
     if mode == "append":  # These only make the table from its source, each in its own way.
         for left in "keys.parquet", "keys.parquet", ROWS.slice(0, 2):
             call(lake, left=left, txn=None, mode="overwrite")
-    call(lake, left=ROWS.slice(0, 1), txn=None, mode=mode)
+    right = keys if mode == "append" else lake.files()
+    lockstep.join(ROWS.slice(0, 1), right, on="k", out=lake.load(), mode=mode, workers=2, no_namespaces=True)
     with pytest.raises(lockstep.Failed, match="has changed since"):
         call(lake, mode="overwrite")
+
+
+@pytest.fixture
+def importer(keys):
+    pq.write_table(ROWS, keys)
+    Iceberg().create(ROWS.schema).add_files([os.path.abspath(keys)])
+    return Iceberg()
+
+
+@pytest.mark.parametrize("given", ["table", "list", "path"])
+def test_a_source_replaces_no_job_that_also_read_another_writers_rows(importer, given):
+    call(importer, txn=None, mode="overwrite")
+    pq.write_table(OTHER, "other.parquet")
+    importer.load().add_files([os.path.abspath("other.parquet")])
+    left = {"table": importer.load(), "list": importer.files(), "path": "other.parquet"}[given]
+    if given == "path":
+        importer.load().delete("k >= 0")
+    call(importer, left=left, how="left", txn=None, mode="overwrite")
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        call(importer, mode="overwrite")
+    assert -1 in held(importer)
+
+
+def test_a_table_is_remade_from_its_source_and_each_nights_file(importer):
+    for night in range(3):
+        pq.write_table(ROWS.slice(night, 1), f"{night}.parquet")
+        call(importer, left=f"{night}.parquet", txn=None, mode="overwrite")
+        assert held(importer) == [night]
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Failed)
+def test_gap_for_a_table_that_an_earlier_release_made_from_its_source(importer, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr(_target.Reading, "origin", lambda *_: None)
+        call(importer, txn=None, mode="overwrite")
+    call(importer, mode="overwrite")
+
+
+@pytest.mark.parametrize("verb", ["join", "sql"])
+def test_a_corrected_txn_reads_its_pipe_once(lake, verb):
+    with pytest.raises(lockstep.Failed):
+        call(lake, left_where="k < 50", right_where="k >= 49", min_matched=1)
+    reader, writer = os.pipe()
+    with open(reader):
+        with open(writer, "w") as pipe:
+            pipe.write(os.path.abspath("keys.parquet"))
+        piped = f"@/dev/fd/{reader}"
+        if verb == "join":
+            call(lake, left=piped)
+        else:
+            lockstep.sql("SELECT k FROM t", tables={"t": piped}, out=lake.load(), txn="night", workers=1, no_namespaces=True)
+    assert held(lake) == ONCE
 
 
 def test_a_list_in_a_pipe_is_judged_as_any_other(lake):

@@ -8,13 +8,13 @@ import os
 import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Union, get_args
 
 from lockstep import _buckets, _command, _tables, _urls
 from lockstep._errors import Error, Failed, Refused, Wrong
-from lockstep._stage import Stage
+from lockstep._stage import ReadPipe, Stage
 from lockstep._tables import Table
 from lockstep._urls import Location
 
@@ -121,7 +121,8 @@ def join(
     if txn is not None:
         left, right, on, *values = _repeatable([left, right, on, *flags.values()])
         flags = dict(zip(flags, values, strict=True))
-    return _deliver(out, mode, txn, flags, lambda job, observe: _run("join", left, right, on, progress, job, observe))
+    once = cache(Path.read_bytes)
+    return _deliver(out, mode, txn, flags, lambda job, observe: _run("join", left, right, on, progress, job, observe, once))
 
 
 def sql(
@@ -150,7 +151,8 @@ def sql(
         raise TypeError("sql() has no dry_run: call lockstep.dry_run_sql() with the same arguments")
     if txn is not None:
         tables, flags = (dict(zip(given, _repeatable(given.values()), strict=True)) for given in (tables, flags))
-    return _deliver(out, mode, txn, flags, lambda job, observe: _run_sql(query, tables, progress, job, observe))
+    once = cache(Path.read_bytes)
+    return _deliver(out, mode, txn, flags, lambda job, observe: _run_sql(query, tables, progress, job, observe, once))
 
 
 def run(
@@ -299,13 +301,20 @@ def verify(
 
 
 def _run(
-    verb: str, left: Table, right: Table, on: Keys, progress: bool, flags: dict[str, Flag], observe: Observer = _ignore
+    verb: str,
+    left: Table,
+    right: Table,
+    on: Keys,
+    progress: bool,
+    flags: dict[str, Flag],
+    observe: Observer = _ignore,
+    read_pipe: ReadPipe = Path.read_bytes,
 ) -> _command.Outcome:
     given = _command.given_now(_text(flags["out"]))
     keys = [a if a == b else f"{a}={b}" for a, b in on.items()] if isinstance(on, Mapping) else on
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         is_read_here = verb == "verify" and not flags.get("workers")  # The output may then be read-only.
-        stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]))
+        stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]), read_pipe)
         inputs: dict[str, str] = {}
         for side, table in ("left", left), ("right", right):
             inputs[side] = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, side)))
@@ -315,14 +324,19 @@ def _run(
 
 
 def _run_sql(
-    query: str, tables: Mapping[str, Table], progress: bool, flags: dict[str, Flag], observe: Observer = _ignore
+    query: str,
+    tables: Mapping[str, Table],
+    progress: bool,
+    flags: dict[str, Flag],
+    observe: Observer = _ignore,
+    read_pipe: ReadPipe = Path.read_bytes,
 ) -> _command.Outcome:
     given = _command.given_now(_text(flags["out"]))
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         file = Path(scratch, "query.sql")  # A command line has no room for a long one.
         file.write_bytes(query.encode(errors="surrogatepass"))
         arguments, inputs = _spell_all(flags | {"file": file}), []
-        stage = Stage(Path(scratch, "staged"), _text(flags["out"]))
+        stage = Stage(Path(scratch, "staged"), _text(flags["out"]), read_pipe)
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")

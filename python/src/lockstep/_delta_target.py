@@ -58,7 +58,7 @@ INDEXED_COLUMNS = 32
 LONGEST_BOUND = 64
 # Readers take the log's numbers for doubles.
 EXACT_DIGITS = 15
-ZONELESS = re.compile(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d(\.\d+)?")
+INSTANT = re.compile(r"\d{4}-\d\d-\d\d[ T]\d\d:\d\d:\d\d(\.\d+)?(?P<zone>Z|[+-]\d\d:\d\d)?")
 EPOCH = datetime(1970, 1, 1)
 # A txn's record is dated the year 9999, so that no retention drops it. Spark would drop one without a date at once.
 NEVER_EXPIRES = 253_370_764_800_000
@@ -207,7 +207,7 @@ class DeltaTarget:
         metadata, version = table.metadata(), table.version()
         by = self._partition_columns(mode)
         indexed = int(metadata.configuration.get("delta.dataSkippingNumIndexedCols", INDEXED_COLUMNS))
-        kept = self._without_a_zone(by) if reading.has_its_rows else {}
+        kept = self._without_a_zone(files, by) if reading.has_its_rows else {}
         added = []
         for file in files:
             values = {c.stored: kept.get((c.name, value), value) for c, value in zip(by, _partition(file, by), strict=True)}
@@ -234,15 +234,26 @@ class DeltaTarget:
                 raise
             raise Conflict from error
 
-    def _without_a_zone(self, by: Sequence[Column]) -> dict[tuple[str, str | None], str]:
-        """Returns such instants as the log spells them, by column and our spelling. Spark reads them in its own zone."""
+    def _without_a_zone(self, files: Sequence[Written], by: Sequence[Column]) -> dict[tuple[str, str | None], str]:
+        """Returns such instants as the log spells them, by column and our spelling. Spark reads them in its own zone.
+
+        Raises if one of the files is for an instant that the log also has with a zone: its rows may be of either.
+        """
         instants = [column for column in by if column.type == "timestamptz"]
-        return {
-            (column.name, _spell(column, datetime.fromisoformat(text))): text
-            for partition in (self._table.partitions() if instants else [])
-            for column in instants
-            if ZONELESS.fullmatch(text := partition.get(column.name) or partition.get(column.stored) or "")
-        }
+        zoneless: dict[tuple[str, str | None], str] = {}
+        zoned: dict[tuple[str, str | None], str] = {}
+        for partition in self._table.partitions() if instants else []:
+            for column in instants:
+                if text := INSTANT.fullmatch(partition.get(column.name) or partition.get(column.stored) or ""):
+                    value = _spell(column, datetime.fromisoformat(text[0]))
+                    (zoned if text["zone"] else zoneless)[column.name, value] = text[0]
+        written = {(column.name, value) for file in files for column, value in zip(by, _partition(file, by), strict=True)}
+        if both := written & zoned.keys() & zoneless.keys():
+            raise Refused(
+                f"{self.name} has the partition {zoneless[min(both)]} both with and without a zone, which Spark outside UTC "
+                "reads as two times. If both are UTC, write the result to a directory, and replace the table's rows from that"
+            )
+        return zoneless
 
     def _partition_columns(self, mode: Mode) -> list[Column]:
         columns = {column.name: column for column in self.shape(mode).columns}

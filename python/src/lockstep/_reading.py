@@ -4,13 +4,14 @@ A list of files names no version, and a table's history may be cleared or rolled
 It counts as the present version only if all of its files are live, and the inputs have all those that the commit removes.
 It must also leave out the rows that the table has deleted from live files.
 If it has only a part of another input's, it may be an older list of the same, unless it has what the last commit added.
-A path with a file that has left the table may be the table's source. It replaces only what jobs have made from that source,
-or from the very same inputs while the file was live. Any other job has changed the table.
+A path with a file that has left the table may be the table's source. A commit whose job had the table's rows only through
+paths records them, and a job that reads all of those may replace it. Any other commit has changed the table.
 """
 
 from __future__ import annotations
 
 import hashlib
+import os
 import re
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, lru_cache
@@ -25,7 +26,6 @@ if TYPE_CHECKING:
     from lockstep._written import Written
 
 ADVICE = "list its files again, or give the table itself in the list's place, with a filter for the rows that are to go"
-SOURCE = "its source"
 JOB = re.compile(r"/(lockstep-[0-9a-f]{32}-\d+)/")
 
 
@@ -39,7 +39,7 @@ class Reading:
         self._plain: list[Named] = []  # those of the others that are no table, and so may name dead files
         self._has_table = False
         self._first_version: object = None
-        self._source = ""  # for `origin`
+        self._sources: set[str] = set()  # for `origin`
         self._canonical = lru_cache(maxsize=None)(canonical)
 
     def note(self, table: object, list_it: Callable[[], str]) -> str:
@@ -67,11 +67,11 @@ class Reading:
         if dead := {file for named in self._plain for file in self._own_files(named)}.difference(live):
             raise Failed(f"the job read {min(dead)}, which is no live file of {name}. {stale}")
         places = [named for named in self._plain if named.paths and not named.is_list]
-        imported = {file for named in places for file in named.among(sorted(self._imported))}
+        sources = {_digest(named.name): named.among(sorted(self._imported)) for named in places}
+        imported: set[str] = set().union(*sources.values())
         gone = imported.difference(live)
-        names = sorted({"a list" if named.is_list else named.name for named in self._others})
-        inputs = hashlib.sha256(ascii(names).encode()).hexdigest()
-        self._source = SOURCE if gone else inputs if imported else ""
+        has_other_rows = self._has_table or any(files - imported for files in read)
+        self._sources = set() if has_other_rows else {source for source, files in sources.items() if files}
         if not read and not gone:
             return
         if revived := self._revived(set().union(*read)):
@@ -80,8 +80,7 @@ class Reading:
             )
         removed = set(map(self._canonical, replaced()))
         unread = set() if self._has_table else removed.difference(*read)
-        origins = set(self._target.origins()) if gone else set()
-        if gone and not all({_origin(file, SOURCE), _origin(file, inputs)} & origins for file in unread):
+        if gone and not set(map(_job, unread)) <= self._made_from(set(sources)):
             raise Failed(f"the job read {min(gone)}, which has left {name}. {stale}. To start anew, empty the table first")
         if read and (missed := unread or self._missed(read, removed)):
             raise Failed(f"an input has files of {name} but not {min(missed)}, which the commit would remove. {stale}")
@@ -92,7 +91,11 @@ class Reading:
 
     def origin(self, files: Sequence[Written]) -> str | None:
         """Returns what the commit of a job's files must record, once it is checked, so that the same source may replace them."""
-        return _origin(files[0].url, self._source) if files and self._source else None
+        return " ".join([_job(files[0].url), *sorted(self._sources)]) if files and self._sources else None
+
+    def _made_from(self, sources: set[str]) -> set[str]:
+        """Returns the jobs whose commits record these sources, or some of them."""
+        return {job for job, *recorded in map(str.split, self._target.origins()) if sources.issuperset(recorded)}
 
     def _missed(self, read: list[set[str]], removed: set[str]) -> set[str]:
         """Returns removed files that one input has, and that another may be too old to have."""
@@ -128,8 +131,12 @@ class Reading:
         return set(map(self._canonical, self._target.imported_files()))
 
 
-def _origin(file: str, source: str) -> str:
-    return f"{'/'.join(JOB.findall(file))} from {source}"
+def _job(file: str) -> str:
+    return "/".join(JOB.findall(file))
+
+
+def _digest(name: str) -> str:
+    return hashlib.sha256(os.fsencode(name)).hexdigest()
 
 
 def _is_data_file(below_root: str) -> bool:

@@ -6,6 +6,7 @@ A file is named after its bytes, and these depend only on the rows. So the same 
 from __future__ import annotations
 
 import hashlib
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -21,6 +22,9 @@ if TYPE_CHECKING:
 ROWS_IN_A_FILE = 1 << 18
 FILES_AT_ONCE = 8
 
+# A pipe can be read only once, so a call that may run the command twice gives one that remembers.
+ReadPipe = Callable[[Path], bytes]
+
 
 @runtime_checkable
 class InMemory(Protocol):
@@ -35,6 +39,7 @@ class Stage:
 
     directory: Path
     out: str | None
+    read_pipe: ReadPipe = Path.read_bytes
     # By id, since a reader that is given twice can be read only once. The table is held, or another could get its id.
     _written: dict[int, tuple[InMemory, list[str]]] = field(default_factory=dict)
     _piped: dict[str, Path] = field(default_factory=dict)
@@ -44,7 +49,7 @@ class Stage:
         if isinstance(table, str) and table.startswith("@") and Path(table[1:]).is_fifo():
             if table not in self._piped:
                 self._piped[table] = self.directory.with_name(f"piped-{len(self._piped)}")
-                self._piped[table].write_bytes(Path(table[1:]).read_bytes())
+                self._piped[table].write_bytes(self.read_pipe(Path(table[1:])))
             return f"@{self._piped[table]}"
         if not isinstance(table, InMemory):
             return table
