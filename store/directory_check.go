@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"lockstep/internal/watchdog"
 )
 
@@ -66,24 +64,8 @@ func (d directory) tryMovingFrom(dir string) error {
 // checkUnprotected fails for a file that stays even if its directory may be written to.
 func checkUnprotected(name string) error {
 	file, err := os.Lstat(name)
-	if err != nil {
-		return err
+	if err == nil && !file.IsDir() && isProtected(name) {
+		return fmt.Errorf("it is immutable, append-only, or another user's in a folder with the sticky bit: %w", fs.ErrPermission)
 	}
-	dir, err := os.Stat(filepath.Dir(name))
-	if err != nil {
-		return err
-	}
-	if dir.Mode()&fs.ModeSticky != 0 && !isOurs(dir) && !isOurs(file) {
-		return fmt.Errorf("it is another user's, in a folder with the sticky bit: %w", fs.ErrPermission)
-	}
-	// A file that is only read-only gives EACCES, and can be removed.
-	if file.Mode().IsRegular() && errors.Is(unix.Access(name, unix.W_OK), syscall.EPERM) {
-		return fmt.Errorf("it is immutable: %w", fs.ErrPermission)
-	}
-	return nil
-}
-
-func isOurs(info fs.FileInfo) bool {
-	user := os.Geteuid()
-	return user == 0 || user == int(info.Sys().(*syscall.Stat_t).Uid)
+	return err
 }

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,9 +13,9 @@ import (
 	"lockstep/internal/watchdog"
 )
 
-// CheckPublishable fails if one of the keys could not be published as it is named, once those that are going have been
+// CheckPublishable fails if one of the uploads could not be published as it is named, once the keys that are going have been
 // removed. A bucket can hold any. It makes nothing visible.
-func CheckPublishable(ctx context.Context, s Store, keys, going []string) error {
+func CheckPublishable(ctx context.Context, s Store, uploads []Staged, going []string) error {
 	d, ok := s.(directory)
 	if !ok {
 		return nil
@@ -24,8 +26,8 @@ func CheckPublishable(ctx context.Context, s Store, keys, going []string) error 
 			watchdog.Feed(ctx)
 			goes[d.removedAs(key)] = true
 		}
-		for _, key := range keys {
-			for dir := path.Dir(key); !tried[dir]; dir = path.Dir(dir) {
+		for _, upload := range uploads {
+			for dir := path.Dir(upload.Key); !tried[dir]; dir = path.Dir(dir) {
 				watchdog.Feed(ctx)
 				folded := strings.ToLower(strings.ToUpper(dir))
 				if other := spellings[folded]; other != "" && d.ignoresCase() {
@@ -38,8 +40,36 @@ func CheckPublishable(ctx context.Context, s Store, keys, going []string) error 
 				}
 			}
 		}
-		return nil
+		err := d.tryTaking(ctx, uploads)
+		if errors.Is(err, fs.ErrPermission) {
+			return fmt.Errorf("a file in %s cannot be published: %w: make that folder and its files yours, "+
+				"and run workers as the same user as the command", d.URL(stagedDir), err)
+		}
+		return err
 	})
+}
+
+// tryTaking fails unless each upload's file can be linked, and then removed from its folder. It passes over one that is gone.
+func (d directory) tryTaking(ctx context.Context, uploads []Staged) error {
+	tried := map[string]bool{}
+	for _, upload := range uploads {
+		watchdog.Feed(ctx)
+		key, temp := waitsAt(upload), d.URL(tempPrefix+rand.Text())
+		err := checkUnprotected(d.URL(key))
+		for dir := path.Dir(key); err == nil && !tried[dir] && strings.HasPrefix(dir, stagedDir); dir = path.Dir(dir) {
+			tried[dir], err = true, d.tryMovingFrom(d.URL(dir))
+		}
+		if err == nil {
+			err = os.Link(d.URL(key), temp)
+		}
+		if err == nil {
+			err = os.Remove(temp)
+		}
+		if unlessMissing(err) != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkFolder fails if dir is there, stays, and can take no staged file.

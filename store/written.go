@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
@@ -78,9 +79,19 @@ func BornBefore(s Store, key string, t time.Time) bool {
 	return born.Unix() > 0 && born.Before(t)
 }
 
-// DirectoryID returns what tells a local directory from another that takes its place. It is "0" if none is there, as for a bucket.
+// DirectoryID returns what tells a local directory from another that takes its place: its inode, its device and this
+// machine's name. The numbers are 0 if none is there, as for a bucket.
 func DirectoryID(url string) string {
 	var stat syscall.Stat_t
 	_ = syscall.Stat(url, &stat)
-	return fmt.Sprint(stat.Ino)
+	machine, _ := os.Hostname()
+	return fmt.Sprintf("%d %d %s", stat.Ino, stat.Dev, machine)
+}
+
+// IsSameDirectory reports whether the directory with a [DirectoryID] is still at url. Each machine has its own number for a shared device.
+func IsSameDirectory(id, url string) bool {
+	const inode, device, machine = 0, 1, 2
+	then, now := strings.SplitN(id, " ", 3), strings.SplitN(DirectoryID(url), " ", 3)
+	isOurs := len(then) > machine && then[machine] == now[machine]
+	return then[inode] == now[inode] && (!isOurs || then[device] == now[device])
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // givenVariable has the time, in nanoseconds since 1970, at which a caller such as the Python client was itself called.
-// A space and the inode that the output's directory had then may follow.
+// A space and the store.DirectoryID that the output's directory had then may follow.
 const givenVariable = "LOCKSTEP_GIVEN"
 
 // sinceCallerBegan returns a context in which --overwrite counts from that time.

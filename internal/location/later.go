@@ -65,7 +65,7 @@ func (c *contents) moves() moves {
 
 // wasMovedIn tells a move in p from a chmod, which leaves the same directory in place with the same entries.
 func (f *Found) wasMovedIn(p period) bool {
-	return f.givenDirectory != store.DirectoryID(f.Store.URL("")) && p.has(f.moved.location) || p.has(f.moved.work) && p.has(f.moved.entries)
+	return !store.IsSameDirectory(f.givenDirectory, f.Store.URL("")) && p.has(f.moved.location) || p.has(f.moved.work) && p.has(f.moved.entries)
 }
 
 // checkReplacesNothingLater is for a job whose mark was written when its command was at least so old.
@@ -75,7 +75,7 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 		return unlessNotFound(err) // The location has been emptied.
 	}
 	heldUp := period{marked.Add(-age), marked}
-	if f.givenDirectory != "" && f.givenDirectory != store.DirectoryID(f.Store.URL("")) {
+	if f.givenDirectory != "" && !store.IsSameDirectory(f.givenDirectory, f.Store.URL("")) {
 		heldUp.since = time.Time{} // All that is in another directory has come since, whatever its times.
 	}
 	later, err := f.replaces.hasWorkOf(ctx, heldUp, heldUp.has(f.moved.entries))

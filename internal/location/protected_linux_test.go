@@ -1,12 +1,16 @@
 package location_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
+
+	"lockstep/internal/location"
+	"lockstep/store"
 )
 
 // asOrdinaryUser runs a test in a process to which modes apply.
@@ -40,4 +44,42 @@ func TestAProtectedFolderFailsAnOverwriteBeforeAnythingHasGone(t *testing.T) {
 			requireWholeOutputOf(t, s, next)
 		}
 	})
+}
+
+// closingStore takes away the right to write among the staged files once every rank has one, as if the workers were another user's.
+type closingStore struct{ store.Store }
+
+func (s closingStore) Stage(ctx context.Context, key string) (store.Upload, error) {
+	upload, err := s.Store.Stage(ctx, key)
+	if staged, _ := s.ListStaged(ctx, "p="); err == nil && len(staged) == ranks {
+		err = os.Chmod(s.URL("_lockstep/staged"), 0o555)
+	}
+	return upload, err
+}
+
+func TestAnotherUsersStagedFilesFailAnOverwriteBeforeAnythingHasGone(t *testing.T) {
+	asOrdinaryUser(t, func() {
+		s := openDirectory(t, t.TempDir())
+		earlier, err := runInPartitions(t, s, "earlier", "p=1", "p=2")
+		noError(t, err)
+		found, err := location.Submit(t.Context(), s, submission("next", true))
+		noError(t, err)
+		noError(t, found.Begin(t.Context(), noPlan))
+		err = (&process{Store: closingStore{s}, name: "next", partitions: [ranks]string{"p=1", "p=2"}}).lead(t.Context(), found)
+		noError(t, os.Chmod(s.URL("_lockstep/staged"), 0o755))
+		if !strings.Contains(fmt.Sprint(err), "same user") {
+			t.Errorf("it ends with %v", err)
+		}
+		requireWholeOutputOf(t, s, earlier)
+	})
+}
+
+func TestTheRootsOfTwoVolumesAreTwoDirectories(t *testing.T) {
+	given := store.DirectoryID("/proc") // Both have inode 1.
+	if !store.IsSameDirectory(given, "/proc") || store.IsSameDirectory(given, "/dev/pts") {
+		t.Errorf("%q is misjudged beside %q", given, store.DirectoryID("/dev/pts"))
+	}
+	if !store.IsSameDirectory("1 0 another-machine", "/proc") {
+		t.Error("another machine's number for the device has counted")
+	}
 }

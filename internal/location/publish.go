@@ -264,11 +264,11 @@ func (o *Owner) checkPublishable(ctx context.Context, log *joblog.History, earli
 	if !store.IsDirectory(o.Store) {
 		return nil
 	}
-	var keys []string
+	var uploads []store.Staged
 	for _, f := range log.Files() {
-		keys = append(keys, f.Key)
+		uploads = append(uploads, f.Staged)
 	}
-	if err := store.CheckPublishable(ctx, o.Store, keys, keysOf(earlier)); err != nil {
+	if err := store.CheckPublishable(ctx, o.Store, uploads, keysOf(earlier)); err != nil {
 		return cmp.Or(o.checkInCharge(ctx, log), err)
 	}
 	return o.tryEach(store.WithRecheck(ctx, store.RecheckNever), log.Files(), o.Store.CheckStaged)

@@ -99,6 +99,15 @@ func TestACopyWithAUniqueNameIsRefusedInAnyFolder(t *testing.T) {
 	c.joins(c.at(""), "SELECT k FROM range(50) t(k), range(3)")
 }
 
+// It shows an issue of docs/known-issues.md: the second file is a copy, but its folder looks like another partition.
+func TestGapACopyInAFolderThatDiffersOnlyInNumbersIsRead(t *testing.T) {
+	c := newTableTrial(t, false)
+	for _, folder := range []string{"night1", "night2"} {
+		c.put(folder+"/6f1c2b9e3a474d0c9b550e8f7a1d2c34-0.parquet", "i AS k")
+	}
+	c.joins(c.at(""), "SELECT k FROM range(50) t(k), range(2)")
+}
+
 func TestFilesThatAreAlikeOnlyInBytesOrOnlyInNameAreRead(t *testing.T) {
 	c := newTableTrial(t, false)
 	names := []string{"c=York/a.parquet", "c=York/b.parquet", "c=York/ab.parquet", "c=York/a1.parquet", "c=York/a_1.parquet", "c=York/a-0-1.parquet",

@@ -87,7 +87,8 @@ class Progress:
 def given_now(out: str) -> str:
     """Returns the time, and the directory that is at `out`, as cmd/lockstep/given.go reads them."""
     try:
-        return f"{time.time_ns()} {os.stat(out).st_ino}"
+        directory = os.stat(out)
+        return f"{time.time_ns()} {directory.st_ino} {directory.st_dev} {os.uname().nodename}"
     except (OSError, ValueError):
         return f"{time.time_ns()} 0"
 
