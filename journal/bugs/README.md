@@ -159,6 +159,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fastparquet-misreads-the-default-output](fastparquet-misreads-the-default-output.md): fastparquet silently read wrong values from the default output.
 - [fault-runs-starve-each-other](fault-runs-starve-each-other.md): Nineteen scenarios that allow for no lack of CPU ran beside all the others, and could fail though no output was wrong.
 - [faults-race-with-each-other](faults-race-with-each-other.md): Faults on one event were injected in any order, and the last events of a killed process could use up a fault, which then hit nobody.
+- [few-refused-calls-fail-a-test-by-chance](few-refused-calls-fail-a-test-by-chance.md): One case of `TestRefusalsSlowTheSenderNoMoreThanTheyMust` took 1.46 tries a call, where it allows 1.45.
 - [file-cut-short-just-before-success](file-cut-short-just-before-success.md): A job ended with status 0 though one of its files had been emptied between its last listing and `_SUCCESS`.
 - [file-that-came-and-went-is-counted](file-that-came-and-went-is-counted.md): A Python step that expands its declared glob itself counted a file that was there for only a part of the round, with status 0.
 - [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
@@ -348,6 +349,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [opposite_directions](opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [ops-of-slots-or-a-dict-mix-their-values](ops-of-slots-or-a-dict-mix-their-values.md): Ranks that reduced with two objects' methods in different orders got wrong values if the setting was in a slot, a tuple's field or a dict, or the method was wrapped by `functools`.
 - [orders-that-staging-and-partitions-still-lose](orders-that-staging-and-partitions-still-lose.md): `max` went by the wrong order for a DuckDB relation's `BIGNUM`, for an enum that two jobs in a row partitioned by, and for the first of two `ENUM` columns with one name.
+- [origin-of-an-imported-source-is-misjudged](origin-of-an-imported-source-is-misjudged.md): An overwrite from a table's imported source could drop another writer's row, and a nightly overwrite from that source and a new file failed.
 - [other-outages-are-still-a-round-that-is-too-long](other-outages-are-still-a-round-that-is-too-long.md): A job fails after four lifetimes, long before its timeout, if its workers cannot reach the store or one rank's keep dying.
 - [ops-in-other-orders-pass-behind-super-or-a-decorator](ops-in-other-orders-pass-behind-super-or-a-decorator.md): Ranks that reduced with two objects' methods in different orders got wrong values if the method had a decorator or called `super()`.
 - [out-not-utf8](out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
@@ -369,6 +371,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-from-own-files-drops-an-append](overwrite-from-own-files-drops-an-append.md): A job that read a list of a table's files and then overwrote the table removed the rows that another writer had committed meanwhile.
 - [overwrite-needs-permission-to-abort](overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
 - [overwrite-of-a-linked-copy-takes-the-original](overwrite-of-a-linked-copy-takes-the-original.md): A job in a directory of symbolic links to another output wrote its claim into that output, which then counted as failed.
+- [overwrite-replaces-a-restored-volume](overwrite-replaces-a-restored-volume.md): An `--overwrite` that was still starting replaced the output on a volume that had been mounted in its location's place.
 - [overwrite-stuck-without-old-log](overwrite-stuck-without-old-log.md): An overwrite that stopped among its deletions could never be finished if the earlier output had no log.
 - [overwrite-that-never-began-arms-a-plain-command](overwrite-that-never-began-arms-a-plain-command.md): A command without `--overwrite` deleted a finished output, if the same command had once failed with it before its first log entry.
 - [overwrite-undoes-a-create-or-replace](overwrite-undoes-a-create-or-replace.md): An overwrite of a Delta table from an object that was loaded before a `CREATE OR REPLACE` brought the old rows back and dropped the new ones.
@@ -393,6 +396,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [pause-of-all-workers-replaces-them](pause-of-all-workers-replaces-them.md): Workers that were all paused for 7 s were all replaced, so a step that was longer than the time between such pauses never finished.
 - [paused-overwrite-empties-a-restored-output](paused-overwrite-empties-a-restored-output.md): A paused command with `--overwrite` could remove the files of a restored output.
 - [paused-overwrite-replaces-a-later-output](paused-overwrite-replaces-a-later-output.md): A command with `--overwrite` that was held up before its claim replaced the output of a later command with its own older rows.
+- [piped-list-is-read-twice-for-a-txn](piped-list-is-read-twice-for-a-txn.md): A corrected call with the `txn` of a failed one hung if its input was a list in a named pipe.
 - [plain-lab-gives-tickets-to-other-users](plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
 - [plain-text-is-sorted-by-first-appearance](plain-text-is-sorted-by-first-appearance.md): An ordered categorical that was written as plain strings was compared in the order in which its values first came in the file.
 - [plan-that-hangs-is-taken-over](plan-that-hangs-is-taken-over.md): A plan that hung was run again by up to twenty coordinators.
@@ -569,6 +573,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [step-that-calls-goexit-hangs](step-that-calls-goexit-hangs.md): A step or a plan that called t.Fatal hung the job until its round timed out.
 - [step-that-prints-oomkilled-ends-its-job](step-that-prints-oomkilled-ends-its-job.md): Under `--launcher`, three preemptions failed a job whose step had just printed a line of data with that word.
 - [steps-log-line-is-a-kill-for-memory](steps-log-line-is-a-kill-for-memory.md): Under `--launcher`, a step that printed "Out of Memory" shortly before an unrelated death made that count as a kill for memory, and the third failed the job.
+- [sticky-check-is-void-in-the-lab](sticky-check-is-void-in-the-lab.md): An `--overwrite` removed a part of the earlier output and then failed, at an append-only file or, in the lab, at another user's folder with the sticky bit.
 - [stopped-command-stalls-a-normal-users-job](stopped-command-stalls-a-normal-users-job.md): For a user with many labs, a job stood still within two rounds of its command being stopped.
 - [store-denies-everything-after-success](store-denies-everything-after-success.md): The command exits with 1 if the store denies every request from the moment that `_SUCCESS` appears.
 - [store-exchange-hides-an-abandonment](store-exchange-hides-an-abandonment.md): Through the store, a round was saved although a receiver lacked sends that their rank said it had made.
@@ -652,6 +657,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [worker-overwrites-an-earlier-output](worker-overwrites-an-earlier-output.md): A worker of the stack could replace a committed file of any earlier job below the output prefix.
 - [worker-with-more-to-compute-is-replaced](worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.
 - [workers-may-not-list-parts-under-kms](workers-may-not-list-parts-under-kms.md): Under the template's policies and KMS, a late hedge of a spilled part cost a worker, and many of them failed the job with 403.
+- [workers-of-another-user-cost-the-old-output](workers-of-another-user-cost-the-old-output.md): In a directory, `--overwrite` removed the earlier output and only then found that it could not publish the files of workers that ran as another user.
 - [workers-replaced-together-keep-their-rows](workers-replaced-together-keep-their-rows.md): `leftover-all-workers-killed-late-inner-join-on-the-grid` failed now and then with an exact output, because no rank had left its rows.
 - [workers-that-nobody-can-tell-of](workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.
 - [working-directory-is-a-glob](working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
@@ -661,5 +667,6 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [write-needs-four-times-the-table](write-needs-four-times-the-table.md): A Python step that wrote or sent a table of half of `r.memory` got its worker killed for its memory.
 - [yield-loses-answered-calls](yield-loses-answered-calls.md): A Go program with `Serve` could lose or double work, with status 0, if its job gave its places in the quota back in the middle of a round.
 - [zone-of-dateutil-gets-the-old-answer](zone-of-dateutil-gets-the-old-answer.md): A job that parsed "12:00 JST" with dateutil was resumed under another `TZ`, and committed a mixture.
+- [zoned-delta-partition-loses-its-zone](zoned-delta-partition-loses-its-zone.md): If a table had one time as a partition both with and without a zone, an overwrite from its own rows spelt both without.
 - [zoned-nanoseconds-cast-to-the-next-day](zoned-nanoseconds-cast-to-the-next-day.md): A time with a zone in the last 500 ns of a day became the next day's DATE.
 - [zoned-time-minus-months-and-hours](zoned-time-minus-months-and-hours.md): `taken - INTERVAL '1 month 12 hours'` was up to two days off DuckDB's answer near a month's end, if the time had a zone.

@@ -14,4 +14,4 @@ A file with a unique name was read twice if it had been copied from `night/` to 
 
 **Cost.** Only files that agree with another in size and footer are read.
 
-**Test.** `TestACopyWithAUniqueNameIsRefusedInAnyFolder`.
+**Test.** `TestACopyWithAUniqueNameIsRefusedInAnyFolder`. `TestGapACopyInAFolderThatDiffersOnlyInNumbersIsRead` shows what is open.
