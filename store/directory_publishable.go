@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 
 	"lockstep/internal/watchdog"
@@ -99,7 +100,9 @@ func LinkedPartitions(ctx context.Context, s Store) (links []string, err error) 
 		return nil, nil
 	}
 	err = d.client.withFile(ctx, &d.client.lists, func() error {
-		return fs.WalkDir(os.DirFS(d.root), ".", func(key string, entry fs.DirEntry, err error) error {
+		// The slash follows a root that is a link. An fs.FS would take only names in UTF-8.
+		return filepath.WalkDir(d.root+"/", func(name string, entry fs.DirEntry, err error) error {
+			key, _ := filepath.Rel(d.root, name)
 			switch {
 			case err != nil || key == ".":
 				return unlessMissing(err)
