@@ -183,6 +183,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fresh-lists-of-a-table-fail-its-overwrite](fresh-lists-of-a-table-fail-its-overwrite.md): An overwrite failed unless each list among its inputs had every file that it removed, even if the inputs had them all together.
 - [frozen-worker-with-auto-workers](frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
 - [full-disk-is-kept-full-by-its-own-job](full-disk-is-kept-full-by-its-own-job.md): A job that had failed on a full disk could not resume, because its own unsaved files kept the disk full.
+- [full-disk-keeps-its-unsaved-files](full-disk-keeps-its-unsaved-files.md): A job cannot resume on a volume with no free byte, though removing its own unsaved files would let it finish.
 - [full-join-key-loses-its-meaning](full-join-key-loses-its-meaning.md): A full join wrote a key of durations or periods as plain integers, and `verify` passed it.
 - [full-partition-kills-small-workers](full-partition-kills-small-workers.md): A join whose partition nearly filled workers of 96 MiB lost them while it probed, and could fail.
 - [function-keeps-an-old-c-library](function-keeps-an-old-c-library.md): A function's old build is accepted after a change to a C library outside the program's modules, or to the build's tools.
@@ -388,6 +389,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [partition-by-a-period](partition-by-a-period.md): `--partition-by` named a month of pandas by the integer that stores it.
 - [partition-by-writes-the-word-null](partition-by-writes-the-word-null.md): `--partition-by` wrote the string NULL as `code=NULL/`, which readers take for NULL.
 - [partition-filter-compares-as-text](partition-filter-compares-as-text.md): A filter compared a partition column's numbers as text when the other table's key was a string.
+- [partition-folder-in-latin1-fails-a-job](partition-folder-in-latin1-fails-a-job.md): A job failed with "invalid argument" if its location had an empty partition folder whose name is not UTF-8.
 - [partition-that-cannot-be-published](partition-that-cannot-be-published.md): A job did all of its work before it found that a partition could not be published.
 - [partition-value-not-utf8](partition-value-not-utf8.md): Partition values that are not UTF-8 all became one string.
 - [partitions-differ-in-case](partitions-differ-in-case.md): On a file system that ignores case, the partitions `A` and `a` became one.
