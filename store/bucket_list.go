@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,14 +55,18 @@ func (b *bucket) list(ctx context.Context, prefix string, touched map[string]tim
 	stretches, following := errgroup.WithContext(ctx)
 	l := &listing{bucket: b, prefix: prefix, stretches: stretches, starts: map[string]bool{}, touched: touched}
 	l.begin(following, "", "")
-	if err := stretches.Wait(); err != nil {
-		return nil, err
-	}
+	listErr := stretches.Wait()
 	objects := slices.Concat(l.pages...)
-	if len(objects) == 0 && prefix == "" && b.root != "" {
+	mayBeFile := len(objects) == 0 && prefix == "" && b.root != ""
+	if listErr != nil && (!mayBeFile || !errors.Is(listErr, fs.ErrPermission)) { // One file needs no right to list.
+		return nil, listErr
+	}
+	if mayBeFile {
 		head, err := b.head(ctx, "")
-		if err != nil {
-			return nil, unlessNotFound(err)
+		if isUnanswered(err) {
+			return nil, err
+		} else if err != nil {
+			return nil, cmp.Or(listErr, unlessNotFound(err))
 		}
 		objects = append(objects, l.note("", head.ETag, head.ContentLength, head.LastModified, head.ResultMetadata))
 	}

@@ -173,19 +173,36 @@ func TestANamedFileNeedsNoRightToList(t *testing.T) {
 	env := behind(t, nights(t), func(w http.ResponseWriter, r *http.Request) bool {
 		return bucketOf(r) == "shared" && r.URL.Query().Has("list-type") && refuse(w, 403, "AccessDenied", "Access Denied")
 	})
+	for _, setting := range env {
+		name, value, _ := strings.Cut(setting, "=")
+		t.Setenv(name, value)
+	}
 	samples, _ := store.Open(t.Context(), bucket+"/old/samples")
 	files, _ := samples.List(t.Context(), "part")
 	named := "s3://shared/old/samples/" + files[0].Key
 	for _, verb := range []string{"join", "verify"} {
 		command.Succeed(t, env, verb, "--left", "s3://ours/old/variants", "--right", named, "--on", "sample_id", "--out", "s3://ours/out", "--workers=2", "--memory=1GiB")
 	}
-	data, _ := samples.Get(t.Context(), files[0].Key)
+	if found, _, err := store.ListMarked(t.Context(), named); len(found) != 1 { // as for a program's declared input
+		t.Errorf("it lists as %v: %v", found, err)
+	}
+	out, _ := store.Open(t.Context(), "s3://ours/out")
+	made, _ := out.List(t.Context(), "part")
 	var list []byte
+	for _, o := range made {
+		list = fmt.Appendf(list, "s3://shared/out/%s\n", o.Key)
+	}
+	file := t.TempDir() + "/list"
+	os.WriteFile(file, list, 0o600)
+	for _, verb := range []string{"join", "verify"} {
+		command.Succeed(t, env, verb, "--left", "@"+file, "--right", named, "--on", "sample_id", "--how=semi", "--out", "s3://ours/next", "--workers=2", "--memory=1GiB")
+	}
+	data, _ := samples.Get(t.Context(), files[0].Key)
+	list = nil
 	for i := range 256 { // So many would be found by listing their folder.
 		samples.Put(t.Context(), fmt.Sprint("_many/", i), data)
 		list = fmt.Appendf(list, "s3://shared/old/samples/_many/%d\n", i)
 	}
-	file := t.TempDir() + "/list"
 	os.WriteFile(file, list, 0o600)
 	command.Succeed(t, env, "sql", "--table", "t=@"+file, "--out", "s3://ours/count", "--workers=2", "--memory=1GiB", "SELECT max(sample_id) FROM t")
 	expect(t, command.Run(t, env, across("join", "ours", "shared", "ours/not")...), 2, "permission denied")

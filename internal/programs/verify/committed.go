@@ -118,6 +118,9 @@ func (s *stores) listedIn(ctx context.Context, directory string) ([]successEntry
 // checkWhole refuses a location that lacks a file that its job committed, unless it has become a Delta table since.
 func (s *stores) checkWhole(ctx context.Context, directory string, listed []successEntry) (isDelta bool, err error) {
 	there, err := s.list(ctx, directory)
+	if errors.Is(err, fs.ErrPermission) {
+		return false, nil // Its files were named one by one, and have been found so.
+	}
 	sizes := map[string]int64{}
 	for _, f := range there {
 		sizes[f.below], isDelta = f.Object.Size, isDelta || strings.HasPrefix(f.below, "_delta_log/")
