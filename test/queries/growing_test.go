@@ -91,3 +91,20 @@ func TestAClauseThatWouldFillAWorkerIsRefusedUnlessItsValuesAreInAList(t *testin
 		j.spilledRows(t, queries.Query{Text: "SELECT k FROM t WHERE k IN (" + each(20_000, "%d", ",") + ")"}, small)
 	})
 }
+
+func TestWhatAListComputesCountsAmongTheTermsOfItsClause(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT i AS k FROM range(9) _(i)"}, func(j judge) {
+		small := locksteptest.Options{Ranks: 1, Memory: scarceMemory}
+		for _, condition := range []string{
+			"k IN (" + each(4000, "k + %d", ",") + ")",
+			"k IN (" + each(20_000, "1 + %d", ",") + ")",
+			each(4, "("+each(1000, "k = %d%%[1]d", " OR ")+") IN (true, k > 3)", " AND "),
+		} {
+			if _, err := j.start(t, "SELECT k FROM t WHERE "+condition, small).Wait(); !strings.Contains(fmt.Sprint(err), "more memory") {
+				t.Errorf("%.40s: got %v", condition, err)
+			}
+		}
+		shortLists := each(20, "k + %d IN ("+each(200, "%d", ",")+")", " OR ")
+		j.spilledRows(t, queries.Query{Text: "SELECT k FROM t WHERE " + shortLists}, small)
+	})
+}

@@ -22,6 +22,7 @@ func (e *Expr) Pack() {
 		var forms []int
 		args := []*Expr{list.Args[0]}
 		for _, item := range list.Args[1:] {
+			item = item.asString()
 			if literal, ok := item.literal(); ok {
 				if i := slices.IndexFunc(forms, func(at int) bool { return args[at].withLiteral(literal).Equal(item) }); i >= 0 {
 					text = strconv.AppendQuote(strconv.AppendInt(text, int64(forms[i]), 10), literal)
@@ -34,6 +35,41 @@ func (e *Expr) Pack() {
 		list.Args, list.Text = args, string(text)
 		return true
 	})
+}
+
+// asString returns the value of a short string that is computed from constants, as a collation makes each item. Otherwise it returns e.
+func (e *Expr) asString() *Expr {
+	const longest = 1024 // or a repeat could fill the plan
+	if e.Op == OpConstant || !e.Type.Equal(Type{Kind: Varchar}) {
+		return e
+	}
+	v, err := fold(e)
+	if err != nil || v.isNull(0) || v.ends[0]-v.starts[0] > longest {
+		return e
+	}
+	return constant(e.Type, string(v.data[v.starts[0]:v.ends[0]]))
+}
+
+// Terms counts the nodes that a worker must hold for e. A literal in a list is one, whatever its casts, and none if it is packed.
+func (e *Expr) Terms() (terms int64) {
+	const leastItem, comparison = 3, 2 // of an item that is compared by itself, with kernels of its own
+	e.Walk(func(n *Expr) bool {
+		if terms++; n.Op != OpIn {
+			return true
+		}
+		terms += n.Args[0].Terms()
+		for _, item := range n.Args[1:] {
+			if _, ok := item.literal(); ok {
+				terms++
+			} else if item.isConstant() {
+				terms += item.Terms()
+			} else {
+				terms += max(item.Terms(), leastItem) + comparison
+			}
+		}
+		return false
+	})
+	return terms
 }
 
 // literal returns the text of a constant that is at most cast, and does not fail.

@@ -40,6 +40,21 @@ func TestAPackedListTakesAWorkerAFewBytesForEachItem(t *testing.T) {
 	}
 }
 
+func TestComputedStringsArePackedAsTheirValues(t *testing.T) {
+	x, s, b := columnOf(t, Varchar, "é0", "É1", "é999", "é1000", "")
+	args := []*Expr{x, call("lower", NullValue())}
+	for i := range 1000 {
+		args = append(args, call("lower", String(fmt.Sprint("É", i))))
+	}
+	list := call(OpIn, args...)
+	if list.Pack(); len(list.Args) > 3 {
+		t.Errorf("%d operands are left", len(list.Args))
+	}
+	if got := must(must(Compile(list, s)).Select(nil, b, All(b.Rows()))); !slices.Equal(got, []int32{0, 2}) {
+		t.Errorf("the rows %v pass", got)
+	}
+}
+
 func TestLargeTreesAndChainsOfStringsTakeLittleMemory(t *testing.T) {
 	x, s, b := columnOf(t, Varchar, strings.Repeat("x", 100))
 	chain, tests := x, []*Expr{}

@@ -31,7 +31,7 @@ func pack(n *flow.Node, seen map[*flow.Node]bool) (terms int64) {
 	}
 	for _, e := range all {
 		e.Pack()
-		terms += termsOf(e)
+		terms += e.Terms()
 	}
 	for _, in := range n.Inputs {
 		if !seen[in] {
@@ -41,22 +41,13 @@ func pack(n *flow.Node, seen map[*flow.Node]bool) (terms int64) {
 	return terms
 }
 
-// termsOf counts those that get a kernel. The items of a list have none.
-func termsOf(e *expr.Expr) (terms int64) {
-	e.Walk(func(n *expr.Expr) bool {
-		terms++
-		return n.Op != expr.OpIn
-	})
-	return terms
-}
-
 // checkTerms refuses expressions that would fill a worker with no rows in them. No smaller round would help.
 func checkTerms(terms, memory int64) error {
 	// A node and its kernel take about 700 bytes. The rest is for an empty worker.
 	const termBytes = plan.KiB
 	if most := plan.Divisible(memory) / termBytes; terms > most {
 		return fmt.Errorf("a clause of the query has %d columns, literals and operators, and a worker of %d MiB has room for %d: "+
-			"give the workers more memory, or put the values in an IN list or a table", terms, memory/plan.MiB, most)
+			"give the workers more memory, or put the values in a table or a long IN list of literals", terms, memory/plan.MiB, most)
 	}
 	return nil
 }
