@@ -61,6 +61,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [commits-files-gain-a-column](commits-files-gain-a-column.md): A list of the files that Lockstep had committed to a partitioned table was read with an extra column `p0`, and for Delta without the partition column.
 - [completion-fails-for-good](completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
 - [computed-hot-key-is-not-spread](computed-hot-key-is-not-spread.md): One worker got all rows of a heavy key if that key was an expression.
+- [computed-items-of-a-list-kill-small-workers](computed-items-of-a-list-kill-small-workers.md): A query with `id IN (j + 0, j + 3, ...)` of 60,000 items killed three workers of 128 MiB and failed, where other clauses of its size are refused.
 - [constant-outgrows-the-kept-dtype](constant-outgrows-the-kept-dtype.md): `coalesce` could put a constant into a column whose noted type could not hold it, and pandas or pyarrow then could not read the output.
 - [constants-beside-a-duration-are-refused](constants-beside-a-duration-are-refused.md): A constant that came through a `CASE`, a union or a subquery was refused beside a duration, and so was `(ms / 1000)::BIGINT = s`.
 - [control-character-in-an-s3-key](control-character-in-an-s3-key.md): A job failed with "the object has changed" if an S3 key of its input had a control character.
@@ -280,6 +281,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [log-gone-claim-kept](log-gone-claim-kept.md): A job whose log had been deleted ran again under its old id, and swapped the files under its old `_SUCCESS`.
 - [long-in-list-kills-small-workers](long-in-list-kills-small-workers.md): A very long `IN` list killed small workers.
 - [long-list-kills-workers](long-list-kills-workers.md): Workers were killed for their memory while they decoded one very long list.
+- [long-list-on-a-collated-column-kills-small-workers](long-list-on-a-collated-column-kills-small-workers.md): An `IN` list of 110,000 strings killed workers of 128 MiB if its column had Spark's `UTF8_LCASE` collation.
 - [long-listing-on-a-slow-link](long-listing-on-a-slow-link.md): A listing was given up as silent while its page was arriving.
 - [long-log-outlasts-the-workers](long-log-outlasts-the-workers.md): A takeover could need longer to read the log than the workers wait for a coordinator.
 - [long-round-of-one-rank-is-not-planned-again](long-round-of-one-rank-is-not-planned-again.md): With cold starts and no fault, a round that exchanged nothing and was too long for one rank ran until its timeout, where 08eb69c1 planned it again.
@@ -317,6 +319,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [most-workers-lossy-are-kept](most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
 - [mount-away-for-a-moment-leaves-a-gap-in-the-log](mount-away-for-a-moment-leaves-a-gap-in-the-log.md): A job wrote log entries below the bare mount point while its file system was unmounted, and could never be resumed afterwards.
 - [named-s3-file-needs-a-listing](named-s3-file-needs-a-listing.md): A named S3 file was refused if its bucket allowed reads but no listing.
+- [named-s3-file-still-needs-a-listing](named-s3-file-still-needs-a-listing.md): Without the right to list, a Python program's declared file was refused, and so was `verify` of a join of an earlier job's files.
 - [named-zone-follows-the-machines-files](named-zone-follows-the-machines-files.md): Times before 1970 in Oslo or Amsterdam, and any in `UTC+05:30`, were cast to other times than DuckDB's.
 - [names-fold-beyond-ascii](names-fold-beyond-ascii.md): Columns such as `Δ` and `δ` were merged, or one of them was dropped.
 - [names_not_utf8](names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
