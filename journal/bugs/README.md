@@ -202,6 +202,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [half-done-copy-to-s3-is-stuck](half-done-copy-to-s3-is-stuck.md): An unfinished job that was copied from a directory to S3 failed at publishing on every run.
 - [handover-lost-with-its-coordinator](handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
 - [hang-timeout-forbids-resume](hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
+- [hangup-leaves-a-launchers-jobs-queued](hangup-leaves-a-launchers-jobs-queued.md): After SIGHUP or SIGKILL of `lockstep`, the example `sbatch-worker.sh` cancelled none of its jobs.
 - [healthy_workers_replaced](healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
 - [heartbeats-in-pairs-cost-healthy-workers](heartbeats-in-pairs-cost-healthy-workers.md): Workers that were slow alike were replaced, because their heartbeats came in pairs or their lag was old.
 - [heavy-key-with-a-condition-fails](heavy-key-with-a-condition-fails.md): An inner join by shuffle with a condition and a heavy build key did all its work and then failed its own count, in every run.

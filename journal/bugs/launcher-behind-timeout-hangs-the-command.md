@@ -10,7 +10,7 @@ A launcher's command behind `timeout` got no signal when its job ended.
 
 **Fix.** When a group ends, the command and its descendants that have left it get the same signals, by pidfd.
 
-**Limit.** If the submitter gets SIGKILL, only the guard is left, and it signals its group alone. The queued command then ends at its own `timeout`. The guard is a shell script, which could find descendants only by their numbers, and those may be a stranger's by then.
+**Limit.** If the submitter gets SIGKILL or SIGHUP, only the guard is left, and it signals its group alone. The queued command then ends at its own `timeout`. The guard is a shell script, which could find descendants only by their numbers, and those may be a stranger's by then.
 `queued-command-outlives-a-killed-submitter.py` in `test/known` shows it.
 
 **Test.** `TestACommandThatHasLeftItsGroupIsEndedToo` in internal/lab/launcher.

@@ -35,3 +35,9 @@ def test_the_submitter_does_not_answer_for_a_node():
 def test_a_finished_job_with_a_node_s_variable_is_reported_over_its_quota():
     put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write(dict(v=[os.environ['DEPTH']]))")
     assert answer("DEPTH=2 exec", workers=2) == answer("DEPTH=2 exec", workers=2, concurrency=1) == ["2", "2"]
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Refused, reason="it looks like a setting")
+def test_gap_a_node_s_variable_with_an_unusual_name_is_no_setting():
+    put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): print(os.environ['RACK']); r.write(dict(v=[1]))")
+    assert answer("RACK=a exec") == answer("RACK=b exec")
