@@ -3,8 +3,11 @@
 import os
 import subprocess
 
+import pytest
 from test_identity import put
 from test_nodes import answer
+
+import lockstep
 
 
 def test_a_node_s_name_and_scratch_directory_are_no_settings():
