@@ -65,11 +65,11 @@ func TestAnImmutableOrAppendOnlyFileIsNotRemovable(t *testing.T) {
 		}
 	}
 	usual, err := unix.IoctlGetInt(int(file.Fd()), unix.FS_IOC_GETFLAGS)
-	if err != nil {
-		t.Fatal(err)
+	const immutable, appendOnly = 0x10, 0x20
+	if err != nil || unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, usual|immutable) != nil {
+		t.Skip("this file system, or this container's root, cannot protect a file in this way")
 	}
 	defer chattr(usual)
-	const immutable, appendOnly = 0x10, 0x20
 	for _, flag := range []int{immutable, appendOnly} {
 		chattr(usual | flag)
 		requireProtected(t, dir)

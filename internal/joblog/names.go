@@ -3,6 +3,7 @@ package joblog
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -34,9 +35,17 @@ func CopyKey(job wire.Job, n uint32) string {
 func EntriesPrefix(job wire.Job) string { return JobPrefix(job) + "log" }
 
 // BeginsLog reports whether a key is that of a job's first entry, or of its copy.
-func BeginsLog(key string) bool {
-	job := JobOf(key)
-	return key == Key(job, 1) || key == CopyKey(job, 1)
+func BeginsLog(key string) bool { return EntryNumber(JobOf(key), key) == 1 }
+
+// EntryNumber returns the number of a job's entry, or of its copy, and zero for any other key.
+func EntryNumber(job wire.Job, key string) (n uint32) {
+	if !strings.HasPrefix(key, EntriesPrefix(job)) {
+		return 0
+	}
+	if _, err := fmt.Sscanf(path.Base(key), "%d.json", &n); err != nil || key != Key(job, n) && key != CopyKey(job, n) {
+		return 0
+	}
+	return n
 }
 
 // StatePrefix begins the keys of a job's checkpoints.

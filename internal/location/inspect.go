@@ -395,7 +395,7 @@ func (c *contents) published(log *joblog.History) bool {
 func (o *Owner) checkNoGap(objects []store.Object, log *joblog.History) error {
 	next := joblog.Key(o.Job, log.Next())
 	for _, object := range objects {
-		if strings.HasPrefix(object.Key, joblog.EntriesPrefix(o.Job)) && path.Base(object.Key) > path.Base(next) {
+		if joblog.EntryNumber(o.Job, object.Key) > log.Next() {
 			return unusable("the log entry %s is gone: %s", o.Store.URL(next), joblog.CutShort)
 		}
 	}

@@ -76,6 +76,18 @@ func TestStatusNamesWhatIsGoneFromAFinishedJobsLog(t *testing.T) {
 	}
 }
 
+func TestWhatIsKeptBesideALogIsNoGapInIt(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		job := w.finish("job", false).job
+		for _, name := range []string{"log.tgz", "log.bak/00000099.json", "log-copy/notes", "log/00000099.json~"} {
+			_ = w.store.Put(w.Context(), joblog.JobPrefix(job)+name)
+		}
+		if _, err := location.ReadStatus(w.Context(), w.store); err != nil {
+			w.violate("got %v", err)
+		}
+	})
+}
+
 func TestALostFirstEntryIsNamedAndTheJobGoesOnOnceItIsBack(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		p := w.untilCommit("job", true)

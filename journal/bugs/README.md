@@ -182,6 +182,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [four-deaths-before-the-first-hello](four-deaths-before-the-first-hello.md): A job fails if a rank's first four workers all die before their hello.
 - [frame-in-memory-loses-its-dtypes](frame-in-memory-loses-its-dtypes.md): pandas read the `Int64` barcodes of a left join's output as floats, which were all one number, if the table was given as a frame.
 - [fresh-lists-of-a-table-fail-its-overwrite](fresh-lists-of-a-table-fail-its-overwrite.md): An overwrite failed unless each list among its inputs had every file that it removed, even if the inputs had them all together.
+- [frozen-publisher-blocks-a-restored-job](frozen-publisher-blocks-a-restored-job.md): A coordinator that was frozen as it published made files visible in a location that had been restored meanwhile, and the job's command was then refused.
 - [frozen-worker-with-auto-workers](frozen-worker-with-auto-workers.md): With --workers auto, one frozen worker stalled a small job for its whole lifetime.
 - [full-disk-is-kept-full-by-its-own-job](full-disk-is-kept-full-by-its-own-job.md): A job that had failed on a full disk could not resume, because its own unsaved files kept the disk full.
 - [full-disk-keeps-its-unsaved-files](full-disk-keeps-its-unsaved-files.md): A job cannot resume on a volume with no free byte, though removing its own unsaved files would let it finish.
@@ -504,6 +505,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [s3-with-an-old-disk-leaves-a-gap-in-the-log](s3-with-an-old-disk-leaves-a-gap-in-the-log.md): If an S3 server came back some rounds old, the job went on confirming rounds beyond a gap in its log, and none could be resumed.
 - [same-command-behind-a-linked-directory-is-another-job](same-command-behind-a-linked-directory-is-another-job.md): The same command in the same directory was refused as another job, if that directory was reached through a symbolic link.
 - [save-needs-five-times-the-state](save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
+- [saved-copy-of-the-log-is-called-a-gap](saved-copy-of-the-log-is-called-a-gap.md): A `log.tgz` or a `log.bak/` beside a job's log failed `status` and the job's command.
 - [saved-go-value-comes-back-changed](saved-go-value-comes-back-changed.md): An `int` in a `map[string]any` came back a `uint64`, and a pointer to a nil slice came back nil, both without an error.
 - [saves-before-a-milestone](saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
 - [schema-fuzz-test](schema-fuzz-test.md): The fuzz test of Arrow schemas failed by its own mistake.
@@ -561,9 +563,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [standby-finds-its-port-taken-too-late](standby-finds-its-port-taken-too-late.md): A standby whose port was taken exited at the moment that it was needed.
 - [standby-in-another-directory-fails-a-program](standby-in-another-directory-fails-a-program.md): A standby that took over a Python job with a relative input ended it, saying that the input had no files or had changed.
 - [standby-miscounts-the-gap](standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
+- [standby-of-a-restored-log-waits-for-ever](standby-of-a-restored-log-waits-for-ever.md): A standby neither took over nor ended if its job had been restored and resumed while it was paused.
 - [standby-refuses-an-s3a-url](standby-refuses-an-s3a-url.md): A standby refused the `s3a://` URL that its job had taken.
 - [standby-restarts-a-job-stopped-in-an-outage](standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
 - [standby-restarts-a-stopped-job](standby-restarts-a-stopped-job.md): A standby ran and committed a job that Ctrl-C had stopped.
+- [standby-takes-a-copy-for-its-leader](standby-takes-a-copy-for-its-leader.md): A standby did not take over while a copy of its job ran on its dead leader's port.
 - [standby-takes-another-job-for-its-leader](standby-takes-another-job-for-its-leader.md): A standby did not take over while another job's coordinator had its dead leader's port.
 - [standby-takes-the-job-from-a-live-coordinator](standby-takes-the-job-from-a-live-coordinator.md): A standby took the job from a coordinator that had just taken over, and the command reported a failure while the job committed.
 - [standby-waits-on-a-coordinator-blocked-by-its-paused-command](standby-waits-on-a-coordinator-blocked-by-its-paused-command.md): If only the submitting command was paused, its coordinator soon stood still, and the standby never took over.
