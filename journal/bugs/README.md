@@ -71,6 +71,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [copy-under-its-own-name-doubles-rows](copy-under-its-own-name-doubles-rows.md): A copy of a file was read as a part of the table if it lay in a folder under the same name, or had a prefix or an ending that no space set off.
 - [cores-that-are-no-number](cores-that-are-no-number.md): `--cores inf` hung the command.
 - [cost-of-an-outage-is-not-counted](cost-of-an-outage-is-not-counted.md): What workers cost during an outage of the store was neither reported nor held to `--max-cost`.
+- [crashes-still-ration-groups-into-failing](crashes-still-ration-groups-into-failing.md): One crash of a worker failed a query whose groups each held 8 MB, though it fitted its workers of 256 MiB.
 - [crawling-download-costs-a-healthy-worker](crawling-download-costs-a-healthy-worker.md): On links of 6 Mbit/s, a healthy worker's download could crawl for so long that the worker was replaced.
 - [credentials-that-cannot-be-renewed-for-a-moment](credentials-that-cannot-be-renewed-for-a-moment.md): A few seconds in which STS throttled failed a running job, or refused a new one with status 2.
 - [cut-replies-withdraw-saved-rounds](cut-replies-withdraw-saved-rounds.md): A reply that broke off was taken for a checkpoint that was cut short, and a saved round was withdrawn.
