@@ -58,7 +58,7 @@ func (b *bucket) list(ctx context.Context, prefix string, touched map[string]tim
 	listErr := stretches.Wait()
 	objects := slices.Concat(l.pages...)
 	mayBeFile := len(objects) == 0 && prefix == "" && b.root != ""
-	if listErr != nil && (!mayBeFile || !errors.Is(listErr, fs.ErrPermission)) { // One file needs no right to list.
+	if listErr != nil && (!mayBeFile || touched == nil || !errors.Is(listErr, fs.ErrPermission)) { // A declared file needs no right to list.
 		return nil, listErr
 	}
 	if mayBeFile {
