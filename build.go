@@ -2,6 +2,7 @@ package lockstep
 
 import (
 	"context"
+	"crypto/sha256"
 	"embed"
 	"fmt"
 	"reflect"
@@ -10,7 +11,6 @@ import (
 	"sync"
 
 	"lockstep/internal/build"
-	"lockstep/store"
 )
 
 // source is what Lockstep is built from. An executable carries it only to hash it: no other
@@ -79,5 +79,5 @@ func (p Program) isOurs() (parts string, ours bool) {
 			parts += field.Name + name
 		}
 	}
-	return fmt.Sprintf("%s %.8s", p.Name, store.Hash([]byte(parts))), p.Step != nil
+	return fmt.Sprintf("%s %.4x", p.Name, sha256.Sum256([]byte(parts))), p.Step != nil
 }

@@ -2,6 +2,7 @@ package lockstep_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 
 	"lockstep"
@@ -32,8 +33,12 @@ func TestOnlyLockstepsOwnProgramsAreKnownByItsSource(t *testing.T) {
 	}
 	mixed := join.Program
 	mixed.Step = verify.Program.Step
-	theJoin, _ := lockstep.IsOurs(join.Program)
-	if parts, _ := lockstep.IsOurs(mixed); parts == theJoin {
-		t.Error("a program with another step is taken for the join")
+	plain := join.Program
+	for version := range 1000 { // The real one changes with every edit.
+		plain.Version, mixed.Version = strconv.Itoa(version), strconv.Itoa(version)
+		theJoin, _ := lockstep.IsOurs(plain)
+		if parts, _ := lockstep.IsOurs(mixed); parts == theJoin {
+			t.Fatalf("in version %d, a program with another step is taken for the join", version)
+		}
 	}
 }

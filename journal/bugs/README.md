@@ -384,6 +384,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-undoes-a-create-or-replace](overwrite-undoes-a-create-or-replace.md): An overwrite of a Delta table from an object that was loaded before a `CREATE OR REPLACE` brought the old rows back and dropped the new ones.
 - [overwrite-withdraws-success-before-damage-shows](overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
 - [own-partitions-change-type-in-the-next-job](own-partitions-change-type-in-the-next-job.md): A job that read another's partitioned output guessed the partition columns' types from the paths, so the strings `'1'` to `'22'` became numbers and booleans became strings.
+- [own-programs-differ-by-one-digit](own-programs-differ-by-one-digit.md): In one build of sixteen, a program that was put together from Lockstep's own functions, under the join's name, passed for the join.
 - [pandas-cannot-read-the-join-of-a-polars-frame](pandas-cannot-read-the-join-of-a-polars-frame.md): pandas raised on an output that had a Polars frame's list of strings.
 - [pandas-dtype-of-one-file-cuts-the-others](pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
 - [pandas-rounds-a-column-that-a-file-lacks](pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
