@@ -185,43 +185,6 @@ func request[In, Out any](ctx context.Context, b *bucket, key string, k *kind, o
 	return ask(ctx, b, key, call[Out]{kind: k, try: func(ctx context.Context, _ *watch) (Out, error) { return operation(ctx, &in) }})
 }
 
-// requestPage is request for one page of a listing. The SDK reads a reply that was cut before
-// its body, or a gateway's own page, as a page with nothing in it, so isWhole must vouch for it.
-func requestPage[In, Out any](ctx context.Context, b *bucket, key string, operation func(context.Context, *In, ...func(*s3.Options)) (Out, error), in In, isWhole func(Out) bool) (Out, error) {
-	return ask(ctx, b, key, call[Out]{kind: b.client.listing, try: func(ctx context.Context, w *watch) (Out, error) {
-		page, err := operation(ctx, &in, func(o *s3.Options) { o.HTTPClient = watchedPages{o.HTTPClient, w} })
-		if err == nil && !isWhole(page) {
-			err = errNoAnswer
-		}
-		return page, err
-	}})
-}
-
-// watchedPages reports the progress of a listing's page, which may take long on a slow link.
-type watchedPages struct {
-	s3.HTTPClient
-	watch *watch
-}
-
-func (c watchedPages) Do(r *http.Request) (*http.Response, error) {
-	reply, err := c.HTTPClient.Do(r)
-	if err == nil {
-		reply.Body = readCloser{io.TeeReader(reply.Body, c), reply.Body}
-	}
-	return reply, err
-}
-
-func (c watchedPages) Write(p []byte) (int, error) { return len(p), c.watch.moved(len(p)) }
-
-// markers are the places at which a listing's pages have been asked to begin.
-type markers []string
-
-// saysWhatFollows reports whether a page says that it is the last, or else where the next begins.
-// That must be a new place, or the listing would repeat its keys, perhaps for ever.
-func (asked markers) saysWhatFollows(isTruncated *bool, next string) bool {
-	return isTruncated != nil && (!*isTruncated || next != "" && !slices.Contains(asked, next))
-}
-
 // withoutValue wraps a try that returns only an error in a call.
 func withoutValue(k *kind, try func(context.Context, *watch) error) call[struct{}] {
 	return call[struct{}]{kind: k, try: func(ctx context.Context, w *watch) (struct{}, error) { return struct{}{}, try(ctx, w) }}

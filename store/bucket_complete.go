@@ -162,6 +162,7 @@ func (m *multipart) refreshETags(stored []types.Part) (changed bool) {
 func (m *multipart) listParts(ctx context.Context) (stored []types.Part, _ error) {
 	b := m.bucket
 	var asked markers
+	var empty drought
 	in := s3.ListPartsInput{Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id}
 	for more := true; more; {
 		page, err := requestPage(ctx, b, m.key, b.api.ListParts, in, func(page *s3.ListPartsOutput) bool {
@@ -173,6 +174,9 @@ func (m *multipart) listParts(ctx context.Context) (stored []types.Part, _ error
 		stored = append(stored, page.Parts...)
 		in.PartNumberMarker, more = page.NextPartNumberMarker, aws.ToBool(page.IsTruncated)
 		asked = append(asked, aws.ToString(in.PartNumberMarker))
+		if err := empty.note(ctx, b, m.key, len(page.Parts)); err != nil && more {
+			return nil, err
+		}
 	}
 	return stored, nil
 }

@@ -151,6 +151,7 @@ func (b *bucket) listPage(ctx context.Context, in *s3.ListObjectsV2Input, option
 
 func (l *listing) follow(ctx context.Context, start, until string) error {
 	var asked, lastKeys markers // A store may make up a new token for a page that it has sent before.
+	var empty drought
 	for in := l.after(start); ; {
 		page, err := requestPage(ctx, l.bucket, l.prefix, l.bucket.listPage, in, func(page *s3.ListObjectsV2Output) bool {
 			return asked.saysWhatFollows(page.IsTruncated, aws.ToString(page.NextContinuationToken)) &&
@@ -162,6 +163,9 @@ func (l *listing) follow(ctx context.Context, start, until string) error {
 		ended, running := l.take(page, start)
 		if ended {
 			return nil
+		}
+		if err := empty.note(ctx, l.bucket, l.prefix, len(page.Contents)); err != nil {
+			return err
 		}
 		in.StartAfter, in.ContinuationToken = nil, page.NextContinuationToken
 		asked, lastKeys = append(asked, aws.ToString(in.ContinuationToken)), append(lastKeys, lastKey(page))

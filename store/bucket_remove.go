@@ -117,6 +117,7 @@ func (b *bucket) ListStaged(ctx context.Context, prefix string) ([]Staged, error
 	}
 	var uploads []Staged
 	var asked markers
+	var empty drought
 	in := s3.ListMultipartUploadsInput{Bucket: &b.name, Prefix: new(b.under(prefix))}
 	for more := true; more; {
 		page, err := requestPage(ctx, b, prefix, b.api.ListMultipartUploads, in, func(page *s3.ListMultipartUploadsOutput) bool {
@@ -129,6 +130,9 @@ func (b *bucket) ListStaged(ctx context.Context, prefix string) ([]Staged, error
 		listed, key, id := cutPage(page)
 		in.KeyMarker, in.UploadIdMarker, more = key, id, *page.IsTruncated
 		asked = append(asked, aws.ToString(key)+aws.ToString(id))
+		if err := empty.note(ctx, b, prefix, len(page.Uploads)); err != nil && more {
+			return nil, err
+		}
 		for _, u := range listed {
 			// Another job's uploads are at stake, so the store's filter is not relied on.
 			if key := aws.ToString(u.Key); strings.HasPrefix(key, *in.Prefix) {

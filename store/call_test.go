@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lockstep/internal/watchdog"
 )
 
@@ -344,5 +346,55 @@ func TestTheOnlyBodyIsSentAgainSoonIfItIsNotAnswered(t *testing.T) {
 		if _, err := c.run(t.Context()); err != nil || time.Since(began) > 2500*time.Millisecond {
 			t.Errorf("two tries of a second took %v: %v", time.Since(began), err)
 		}
+	})
+}
+
+func TestTransfersThatStarveEachOtherAllEnd(t *testing.T) {
+	const rate, piece = 64_000 / 8, 1 << 10
+	for _, transfers := range []int{7, 16, 32} {
+		onFakeClock(t, 32, func(t caller) {
+			var sharing atomic.Int64
+			var all errgroup.Group
+			for range transfers {
+				all.Go(func() error {
+					_, err := t.run(t.Context(), 1, func(ctx context.Context, w *watch) (err error) {
+						sharing.Add(1)
+						defer sharing.Add(-1)
+						for i := 0; i < 300 && err == nil; i++ {
+							err = errors.Join(sleep(ctx, seconds(float64(piece*sharing.Load())/rate)), w.moved(piece))
+						}
+						return err
+					})
+					return err
+				})
+			}
+			began := time.Now()
+			if err := all.Wait(); err != nil {
+				t.Errorf("%d transfers: %v", transfers, err)
+			}
+			t.Logf("%d transfers took %.2f times what their bytes need", transfers, time.Since(began).Seconds()*rate/float64(transfers*300*piece))
+		})
+	}
+}
+
+func TestAStoreThatDripsToEveryTransferIsGivenUp(t *testing.T) {
+	onFakeClock(t, 32, func(t caller) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*retryTimeout)
+		defer cancel()
+		var all sync.WaitGroup
+		for range 32 {
+			all.Go(func() {
+				_, err := t.run(ctx, 1, func(ctx context.Context, w *watch) (err error) {
+					for err == nil {
+						err = errors.Join(sleep(ctx, time.Second), w.moved(10))
+					}
+					return err
+				})
+				if !errors.Is(err, ErrSilent) {
+					t.Error(err)
+				}
+			})
+		}
+		all.Wait()
 	})
 }

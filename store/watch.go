@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// progressBytes is the least that ends a silence.
-const progressBytes = 32 << 10
+// progressBytes is the least that ends a silence. Once that has lasted for starvedAfter,
+// a try needs only its share of them, since tries that run together divide the link.
+const progressBytes, starvedAfter = 32 << 10, time.Second
 
 // errLost ends a try whose call no longer needs it.
 var errLost = errors.New("another try of the request came first")
@@ -73,8 +74,12 @@ func (w *watch) moved(n int) error {
 	if w.withdrawn {
 		return errLost
 	}
-	if w.bytes += int64(n); w.bytes-w.counted >= progressBytes {
-		silence := time.Since(w.heard)
+	w.bytes += int64(n)
+	silence, least := time.Since(w.heard), int64(progressBytes)
+	if silence >= starvedAfter {
+		least /= max(w.kind.running.Load(), 1)
+	}
+	if w.bytes-w.counted >= least {
 		w.lag = max(w.lag+silence-w.kind.progress(w.bytes-w.counted, silence)-w.takeOthersTime(), 0)
 		w.moving += silence
 		w.heard, w.longest, w.counted = w.heard.Add(silence), max(w.longest, silence), w.bytes

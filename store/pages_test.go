@@ -1,0 +1,43 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+func TestEmptyPagesAreFollowedOnlyForAsLongAsTheCallerHasPatience(t *testing.T) {
+	for name, list := range map[string]func(context.Context, *bucket) (any, error){
+		"objects": func(ctx context.Context, b *bucket) (any, error) { return b.List(ctx, "") },
+		"uploads": func(ctx context.Context, b *bucket) (any, error) { return b.ListStaged(ctx, "") },
+		"parts": func(ctx context.Context, b *bucket) (any, error) {
+			return (&multipart{bucket: b, key: "rows", id: "1"}).listParts(ctx)
+		},
+	} {
+		for _, c := range []struct {
+			empty, patience time.Duration
+			want            error
+		}{{4 * time.Minute, 0, nil}, {9 * time.Minute, 0, ErrUnavailable}, {9 * time.Minute, 10 * time.Minute, nil}} {
+			var began time.Time
+			scripted(t, func(*http.Request) (*http.Response, error) {
+				return replyOf(200, fmt.Sprintf("<Page><IsTruncated>%t</IsTruncated><NextContinuationToken>%s</NextContinuationToken>"+
+					"<NextKeyMarker>%[2]s</NextKeyMarker><NextPartNumberMarker>%[2]s</NextPartNumberMarker></Page>", time.Since(began) < c.empty, rand.Text()))
+			}, func(t *testing.T, b *bucket) {
+				b.api = s3.New(b.api.Options(), func(o *s3.Options) {
+					store := o.HTTPClient
+					o.HTTPClient = doFunc(func(r *http.Request) (*http.Response, error) { return late(2*time.Second)(r, store) })
+				})
+				began = time.Now()
+				if _, err := list(WithPatience(t.Context(), c.patience), b); !errors.Is(err, c.want) {
+					t.Errorf("%s, empty for %s, with patience for %s: %v", name, c.empty, c.patience, err)
+				}
+			})
+		}
+	}
+}
