@@ -12,4 +12,4 @@
 
 **Review.** A store that made up a new token for each copy of a page still got by, so a page of objects that is not the last must also end with a key that no other has ended with.
 And if pages only overlapped, `List` returned a file twice. It now returns each key once (`TestEveryCallSucceedsWithAStoreThatIsSlowOrOdd`).
-Empty pages with new tokens are [followed for as long as they come](empty-pages-are-followed-for-ever.md), since Amazon S3 sends such pages while it passes over deleted objects.
+Empty pages with new tokens are [followed for minutes](empty-pages-are-followed-for-ever.md), since Amazon S3 sends such pages while it passes over deleted objects.
