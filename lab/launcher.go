@@ -63,9 +63,6 @@ func (l Launcher) Run(ctx context.Context, j lockstep.Job, s submit.Submission) 
 		return nil, err
 	}
 	host := &launcher.Host{Command: l.Command, Executable: cmp.Or(s.Executable, self), Lifetime: j.Lifetime, Stderr: s.Progress, Fail: fail}
-	if l.FirstPort == 0 {
-		host.Public = cmp.Or(l.Advertise, name)
-	}
 	show := s.Watch
 	s.Watch = func(e event.Event) { host.Watch(e); show(e) }
 	defer host.Close()

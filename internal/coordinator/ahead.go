@@ -3,9 +3,7 @@ package coordinator
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
-	"os"
 	"sync"
 	"time"
 
@@ -38,7 +36,7 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 	}
 	s := &server{job: job, run: c.Config.run(), ranks: c.Config.Ranks, authority: c.Authority}
 	ctx, cancel := context.WithCancel(ctx)
-	lent := &lentListener{TCPListener: tcp}
+	lent, takeBack := listener.Lend(tcp)
 	var polling sync.Mutex
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -76,7 +74,7 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 	return func() {
 		cancel()
 		serving.Wait()
-		_ = tcp.SetDeadline(time.Time{})
+		takeBack()
 	}
 }
 
@@ -87,23 +85,4 @@ func outlastsInterval(ctx context.Context) bool {
 	case <-time.After(planningInterval):
 		return true
 	}
-}
-
-// A lentListener only seems to close, so the connections in its queue stay there.
-type lentListener struct {
-	*net.TCPListener
-	closing sync.Once
-}
-
-func (l *lentListener) Accept() (net.Conn, error) {
-	conn, err := l.TCPListener.Accept()
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = net.ErrClosed
-	}
-	return conn, err
-}
-
-func (l *lentListener) Close() (err error) {
-	l.closing.Do(func() { err = l.SetDeadline(time.Now()) })
-	return err
 }

@@ -6,13 +6,16 @@ Behind a launcher that passes on no output, an unchanged Python job was refused 
 
 **Cause.** A node [is asked for its libraries](launcher-node-runs-another-library.md), and answered on its standard output. When nothing came, the submitter's machine answered in its place.
 
-**Fix.** The launcher is then run again, with a URL on the submitter's machine to which the node posts its answer. The path is random, and only the ticket has it.
+**First fix, since removed.** The launcher was run again, with a URL on the submitter's machine to which the node posted its answer. That was plain HTTP on a port of its own,
+against the promise that every connection is TLS. Under `--first-port` no such port may be open, so there the submitter still answered, and the old answer stayed.
 
-**Rejected.** The store would reach every node, but a command that only reports would then write to a finished output.
+**Fix.** Every node answers in the one way that a worker must have too: over TLS, to the coordinator's port (`internal/platform/launch/node.go`). The coordinator asks before it
+serves workers, so the port is free. The ticket has a key that is good for this one question. The HTTP server, the answer on standard output and the submitter's answer are gone.
 
-**Cost.** Such a command puts two short jobs into the queue, and waits for one. The answer, which has only hashes, is not encrypted.
+**Rejected.** The store would reach every node, but a command that only reports would then write to a finished output. To keep standard output beside the connection would let
+either win, and the loser would print an error.
 
-**Open.** With `--first-port`, no other port may be open. The submitter's libraries are still compared then.
-`silent-launcher-gets-the-old-answer.py` in `test/known` shows it.
+**Cost.** A node must reach the submitter also for a command that only reports. A launcher that polls its queue is given 2 s to end after the answer. A silent launcher is now run once, not twice.
 
-**Test.** `test_a_launcher_that_passes_on_no_output_tells_of_its_libraries`, also with a launcher that returns at once.
+**Tests.** `test_a_silent_launcher_s_nodes_are_compared_under_first_port_too` and `TestOnlyTheNodeThatWasAskedCanAnswerAndOnlyOverTLS`.
+`test_services_listen_only_from_the_first_port_on_and_no_row_passes_the_coordinator` is new too, but passed before: the extra port was opened only without `--first-port`.

@@ -6,6 +6,7 @@ import os
 import pathlib
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -174,3 +175,78 @@ def test_an_example_joins(line):
     if not shutil.which(line.split()[0]):
         pytest.skip("it is not installed")
     assert is_right(subprocess.Popen(line.split()))
+
+
+def open_ports():
+    """Returns those on which the command and its services listen for other machines."""
+    sockets = set()
+    for pid in pids("run") + pids("coordinator") + pids("rendezvous") + pids("relay"):
+        for descriptor in pathlib.Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                sockets.add(os.readlink(descriptor))
+    rows = [line.split() for table in pathlib.Path("/proc/net").glob("tcp*") for line in table.read_text().splitlines()[1:]]
+    listening = [row[1].split(":") for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in sockets]
+    return {int(port, 16) for host, port in listening if host != "0100007F"}
+
+
+@pytest.fixture
+def ports():
+    """Seven in a row, below those that the kernel gives out. A service can share them with their holders."""
+    for first in range(12000, 16000, 7):
+        with contextlib.ExitStack() as holders:
+            try:
+                for port in range(first, first + 7):
+                    holder = holders.enter_context(socket.socket())
+                    holder.bind(("", port))
+                    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            except OSError:
+                continue
+            yield set(range(first, first + 7))
+            return
+
+
+SHUFFLES_AND_WAITS = """# lockstep-input:
+import os, time, pyarrow as pa
+def step(r):
+    if r.number == 1:
+        r.shuffle(pa.table({"k": range(8000), "v": [os.urandom(1000) for _ in range(8000)]}), "k")
+        return True
+    open("waiting", "w").close()
+    while not os.path.exists("go"):
+        time.sleep(0.01)
+"""
+
+
+def test_services_listen_only_from_the_first_port_on_and_no_row_passes_the_coordinator(ports, monkeypatch):
+    monkeypatch.setitem(globals(), "ORDINARY", {})  # That user may have no Python.
+    os.mkdir("home")
+    pathlib.Path("home/program.py").write_text(SHUFFLES_AND_WAITS)
+    flags = ["--out", "out", "--workers", "2", "--memory", "1GiB", "--first-port", str(min(ports))]
+    silent = f">/dev/null 2>&1 {START}"
+    # The second command finds the job finished, and waits for a node to tell of its libraries.
+    for launcher in silent, f"touch waiting; until test -e go; do sleep 0.01; done; {silent}":
+        job = command("run", "home/program.py", *flags, "--launcher", launcher)
+        try:
+            until(lambda: os.path.exists("waiting") and len(open_ports()) >= 4)  # Three are kept for later coordinators.
+            assert open_ports() <= ports
+            counts = dict(line.split(":") for line in pathlib.Path(f"/proc/{pids('coordinator')[0]}/io").read_text().splitlines())
+            assert int(counts["wchar"]) < 1 << 20
+        finally:
+            pathlib.Path("go").touch()
+        assert job.wait(300) == 0
+        os.remove("waiting")
+        os.remove("go")
+
+
+def test_a_silent_launcher_s_nodes_are_compared_under_first_port_too(ports):
+    os.mkdir("home")
+    pathlib.Path("home/program.py").write_text("# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['DEPTH']]})")
+
+    def run(depth):
+        silent = f"DEPTH={depth} >/dev/null 2>&1 {START}"
+        lockstep.run("home/program.py", out="out", workers=1, launcher=silent, first_port=min(ports), progress=False)
+
+    run(1)
+    run(1)
+    with pytest.raises(lockstep.Refused, match="DEPTH was changed"):
+        run(2)

@@ -47,8 +47,8 @@ type Platform interface {
 
 // Elsewhere is a Platform whose workers may have other libraries than this process.
 type Elsewhere interface {
-	// Versions answers as one of its workers would.
-	Versions(context.Context, library.Question) (library.Versions, error)
+	// Inquire has one of its machines reply to the coordinator. It returns when ctx ends, or none can.
+	Inquire(context.Context, launch.Inquiry)
 }
 
 // Invoker answers Invoke for one function, and the questions about its size, its quota and its crashes. A synchronous
@@ -94,7 +94,7 @@ func Invoker(name string, platform Platform) http.Handler {
 		_ = json.NewEncoder(w).Encode(answer)
 	})
 	mux.HandleFunc("POST "+launch.VersionsPath, func(w http.ResponseWriter, r *http.Request) {
-		var q library.Question
+		var q launch.Inquiry
 		var answer library.Versions
 		if text, err := io.ReadAll(r.Body); err == nil && json.Unmarshal(text, &q) == nil {
 			answer, _ = versions(r.Context(), platform, q) // Null is no answer.
@@ -115,9 +115,10 @@ func Invoker(name string, platform Platform) http.Handler {
 	return mux
 }
 
-func versions(ctx context.Context, platform Platform, q library.Question) (library.Versions, error) {
+func versions(ctx context.Context, platform Platform, q launch.Inquiry) (library.Versions, error) {
 	if workers, are := platform.(Elsewhere); are {
-		return workers.Versions(ctx, q)
+		workers.Inquire(ctx, q)
+		return nil, ctx.Err()
 	}
 	return q.Answer(ctx)
 }

@@ -70,8 +70,6 @@ type Host struct {
 	Stdout, Stderr io.Writer
 	// Fail ends a job whose Command does not work.
 	Fail func(error)
-	// Public is this machine's name for the workers, if they reach it on any port.
-	Public string
 
 	server  http.Server
 	running sync.WaitGroup

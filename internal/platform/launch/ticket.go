@@ -2,17 +2,12 @@ package launch
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"time"
-
-	"lockstep/internal/python/library"
 )
 
 // TicketVariable has the Ticket of a worker that a user's command starts. So has the first line of its standard input,
@@ -24,32 +19,8 @@ type Ticket struct {
 	Payload json.RawMessage `json:"payload"`
 	// Lifetime counts from the worker's start, however long it has been queued.
 	Lifetime time.Duration `json:"lifetime"`
-	// Question, if set, is all that the process is started for. It prints AnswerWords and the answer's JSON.
-	Question *library.Question `json:"question,omitempty"`
-	// ReplyTo, if set, is a URL to which it posts that JSON instead.
-	ReplyTo string `json:"reply_to,omitempty"`
-}
-
-// AnswerWords set that answer apart from whatever else the command prints.
-const AnswerWords = "lockstep libraries "
-
-// Answer answers the ticket's Question.
-func (t Ticket) Answer(out io.Writer) error {
-	versions, err := t.Question.Answer(context.Background())
-	if err != nil {
-		return err
-	}
-	text, _ := json.Marshal(versions) // It has only strings and numbers.
-	if t.ReplyTo == "" {
-		_, err = fmt.Fprintf(out, "%s%s\n", AnswerWords, text)
-		return err
-	}
-	direct := http.Client{Transport: &http.Transport{}, Timeout: time.Minute} // A worker uses no proxy to reach that machine either.
-	reply, err := direct.Post(t.ReplyTo, "application/json", bytes.NewReader(text))
-	if err != nil {
-		return err
-	}
-	return reply.Body.Close()
+	// Inquiry, if set, is all that the process is started for.
+	Inquiry *Inquiry `json:"inquiry,omitempty"`
 }
 
 // Encode returns one word, with no comma or quote for a scheduler to trip over.

@@ -12,11 +12,11 @@ import (
 	"lockstep/internal/python/library"
 )
 
-// VersionsPath is where a lab host answers a library.Question.
+// VersionsPath is where a lab host answers an Inquiry.
 const VersionsPath = "/lockstep/versions"
 
-// Versions implements library.Workers. It waits for the first answer as long as ctx lasts, since that may be in a scheduler's queue.
-func (l *Launcher) Versions(ctx context.Context, q library.Question) []library.Versions {
+// Versions returns the answers of the lab hosts. It waits for the first as long as ctx lasts.
+func (l *Launcher) Versions(ctx context.Context, q Inquiry) []library.Versions {
 	if l.hosts == nil {
 		return nil
 	}

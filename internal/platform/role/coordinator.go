@@ -200,7 +200,10 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		// It gives up before the job does, which could not say what it was waiting for.
 		ctx, cancel := context.WithTimeout(ctx, config.WithDefaults().RoundTimeout/4*3)
 		defer cancel()
-		return launcher.Versions(ctx, q)
+		if config.Platform.Scheduled {
+			return launcher.AskNode(ctx, q, authority, listener.(*net.TCPListener), c.Address)
+		}
+		return launcher.Versions(ctx, launch.Inquiry{Question: q})
 	}))
 }
 

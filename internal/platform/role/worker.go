@@ -47,7 +47,7 @@ func work(programs []Program, own build.ID) int {
 				"or by --launcher, whose command must pass on %s or its standard input.\n", launch.RuntimeVariable, launch.TicketVariable)
 			return exitUsage
 		}
-		if ticket.Question != nil {
+		if ticket.Inquiry != nil {
 			return answer(ticket)
 		}
 		serve = ticket.Serve
@@ -86,7 +86,7 @@ func work(programs []Program, own build.ID) int {
 }
 
 func answer(ticket launch.Ticket) int {
-	if err := ticket.Answer(os.Stdout); err != nil {
+	if err := ticket.Inquiry.Reply(context.Background()); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		return exitUnfit
 	}
