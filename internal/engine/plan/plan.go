@@ -31,6 +31,8 @@ type Table struct {
 	Own []byte `json:",omitempty"`
 	// Declared is its table.Source.Declared, by which its columns are found in its files.
 	Declared string `json:",omitempty"`
+	// Admitted says that none of its rows is refused for its size.
+	Admitted bool `json:",omitempty"`
 }
 
 // A Set is rows that are divided into buckets by the hash of a key. It never changes once it is filled.

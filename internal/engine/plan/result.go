@@ -19,6 +19,8 @@ type Result struct {
 	Overflow Overflow `json:",omitzero"`
 	// Scattered says that its rows would make too many files, unless they are sorted by partition. Nothing of the step then counts.
 	Scattered bool `json:",omitempty"`
+	// Bulky says that it has spooled a row that may be too large to be sent to another rank.
+	Bulky bool `json:",omitempty"`
 	// Swamped says that it had no room for the requests that it got as a server.
 	Swamped bool `json:",omitempty"`
 	// Refused says that it was asked for a key with more rows than any rank has room for.

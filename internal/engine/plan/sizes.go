@@ -107,6 +107,9 @@ const (
 	MatcherCopies  = 7
 )
 
+// MostMatchers bounds Sizes.Matchers.
+func MostMatchers(memory int64) int { return int(min(max(memory/(512*MiB), 1), 8)) }
+
 // A Budget is what a rank's buckets are expected to need. Its methods take the memory that the worker
 // really has, so that a job that fails for want of room can be resumed with more.
 type Budget struct {

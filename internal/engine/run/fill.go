@@ -65,7 +65,7 @@ func (f *feed) atOnce() (planned, here int) {
 // The worker's own memory decides only what is too large to read. A Telling's pieces do not depend on batches.
 func (f *feed) scanLimits() scan.Limits {
 	z, fills := f.sizes(), f.Work[f.at].Action == plan.Filling
-	l := f.limits(z, fills)
+	l := f.limits(f.stages[f.Work[f.at].Stage], z, fills)
 	if planned, here := f.atOnce(); fills {
 		l.PageBytes, l.ColumnBytes = plan.PageBytes(z.PlannedFor, planned), l.PageBytes/here
 	}

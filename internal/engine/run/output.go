@@ -34,11 +34,21 @@ type output struct {
 	// units counts those of the morsels that it has taken, and made the rows that they have given.
 	units int64
 	made  atomic.Int64
+	// bulky is set by a row of over portable bytes, unless that is zero.
+	portable int
+	bulky    atomic.Bool
 }
 
 func (o *output) Take(ctx context.Context, at split.PositionSpan, in op.Rows) error {
 	o.units += at.Rows()
-	return o.files.Take(ctx, at, counted{in, &o.made})
+	return o.files.Take(ctx, at, observed{in, o.count})
+}
+
+func (o *output) count(b op.Batch) {
+	o.made.Add(int64(b.Rows() - len(b.Rejected)))
+	if o.portable > 0 && b.Widest() > o.portable {
+		o.bulky.Store(true)
+	}
 }
 
 func (o *output) bytes() int64 {
@@ -48,17 +58,17 @@ func (o *output) bytes() int64 {
 	return o.Bytes()
 }
 
-// counted rows add to a sum as they are read.
-type counted struct {
+// observed rows are shown to a function as they are read.
+type observed struct {
 	op.Rows
-	sum *atomic.Int64
+	see func(op.Batch)
 }
 
-func (r counted) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
+func (r observed) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
 	counters := slices.Clone(to)
 	for i, c := range to {
 		counters[i].Take = func(b op.Batch) error {
-			r.sum.Add(int64(b.Rows() - len(b.Rejected)))
+			r.see(b)
 			return c.Take(b)
 		}
 	}
@@ -70,6 +80,9 @@ func (s *shift) write(ctx context.Context, at int, expected float64, fill func(*
 	out := &output{stage: s.stages[s.Work[at].Stage], expected: expected}
 	if out.files, err = s.begin(ctx, out.stage); err != nil {
 		return err
+	}
+	if has := s.round.Memory(); out.stage.Sink.Spool != nil {
+		out.portable = plan.Budget{Estimated: plan.PartitionRoom(has)}.LargestRow(has, plan.MostMatchers(has), true) // in the fullest step
 	}
 	s.output.Store(out)
 	done, err := fill(out)
@@ -86,7 +99,7 @@ func (s *shift) write(ctx context.Context, at int, expected float64, fill func(*
 		return err
 	}
 	if spooled, ok := out.files.(*spool.Sink); ok {
-		done.Where = spooled.Where()
+		done.Where, s.result.Bulky = spooled.Where(), s.result.Bulky || out.bulky.Load()
 	}
 	s.mark(plan.MarkWritten)
 	s.result.Done[at] = done

@@ -166,7 +166,7 @@ func (s *step) matchers() int { return min(runtime.GOMAXPROCS(0), s.Sizes.Matche
 
 // limits returns those of a scan whose rows travel to other ranks, or else are paired where they are. The limits at
 // which it fails are not in the plan, so that such a job can be resumed with more memory.
-func (s *step) limits(z *plan.Sizes, travels bool) scan.Limits {
+func (s *step) limits(st *planned, z *plan.Sizes, travels bool) scan.Limits {
 	memory := s.round.Memory()
 	l := scan.Limits{
 		Window: z.Window, BatchRows: z.MatchRows, BatchBytes: z.MatchBytes, KeyBytes: z.BatchBytes,
@@ -174,6 +174,9 @@ func (s *step) limits(z *plan.Sizes, travels bool) scan.Limits {
 	}
 	if travels {
 		l.BatchRows, l.BatchBytes = z.BatchRows, z.BatchBytes
+	}
+	if s.Query.Tables[st.Source.Scan.Table].Admitted {
+		l.RowBytes = 0
 	}
 	return l
 }

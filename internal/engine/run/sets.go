@@ -212,7 +212,7 @@ func (s *step) build(ctx context.Context, w *whole) {
 	if operators, w.err = s.pipe(ctx, w.stage, 0, len(w.stage.Operators), &s.Sizes); w.err != nil {
 		return
 	}
-	source, all := &scan.Source{Table: w.stage.table, Limits: s.limits(&s.Sizes, true)}, scan.Rows(w.Broadcast.Pieces)
+	source, all := &scan.Source{Table: w.stage.table, Limits: s.limits(w.stage, &s.Sizes, true)}, scan.Rows(w.Broadcast.Pieces)
 	rows := operators.Of(entire{source.Rows(w.Broadcast.Pieces), all})
 	if w.isSample {
 		if w.samples, w.err = sort.ReadSamples(ctx, rows); w.err == nil {

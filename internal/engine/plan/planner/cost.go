@@ -239,6 +239,9 @@ func (p *step) choosePlan() {
 	case p.job.Plan == PlanLookup || p.job.Plan == PlanShuffle:
 		p.Plan, p.Reason = p.job.Plan, "it was asked for"
 		return
+	case p.keepsRowsInPlace():
+		p.Plan, p.Reason = PlanLookup, "memory is short, and a row may be too large to be sent"
+		return
 	case !p.canMatch():
 		p.Plan, p.Reason = PlanLookup, "a table is empty, so no row has to move"
 		return

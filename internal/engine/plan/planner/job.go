@@ -86,8 +86,12 @@ type setting struct {
 	Footers int64
 	Output  output
 	Ration  ration
+	// Bulky is set once a plan.Result has been.
+	Bulky bool
 
 	saved *lockstep.Saved
+	// realMemory is the workers', where saved has their ration.
+	realMemory int64
 }
 
 // output is how the job's files are written. All must agree, so nothing of it changes once a step has written any.
@@ -246,7 +250,7 @@ func resume(s *lockstep.Saved, leastRation int64) (*job, error) {
 
 func newJob(s *lockstep.Saved) *job {
 	return &job{
-		Setting: setting{saved: s}, Tables: map[int]*Table{}, Spools: map[int][][]byte{},
+		Setting: setting{saved: s, realMemory: s.Memory}, Tables: map[int]*Table{}, Spools: map[int][][]byte{},
 		Totals: totals{Speeds: map[string]speed{}}, plan: lockstep.Plan{Notes: map[string]any{}},
 	}
 }

@@ -42,7 +42,7 @@ func (p *step) sizes(w work) plan.Sizes {
 	// A batch has a cost for each column, and a row group a dictionary and statistics.
 	leastBatch, leastGroup := p.columns()*16*plan.KiB, p.columns()*parquet.RoomyColumn
 	// Each matcher has its own, so a wide table has fewer matchers.
-	perMatcher := max(512*plan.MiB, 32*leastGroup)
+	perMatcher := max(32*leastGroup, 1)
 	crowded := int64(1)
 	if p.isCrowded(w) {
 		crowded = 2
@@ -56,7 +56,7 @@ func (p *step) sizes(w work) plan.Sizes {
 		BatchBytes: part(256, max(scaled(64, 512*plan.KiB, 4*plan.MiB), leastBatch)),
 		Pending:    int(min(mostPending(memory), int64(p.partitions())*message)),
 		Message:    part(256, message),
-		Matchers:   min(part(perMatcher, 8), p.matchers(w)),
+		Matchers:   min(part(perMatcher, int64(plan.MostMatchers(memory))), p.matchers(w)),
 		GroupBytes: part(32*crowded, max(scaled(groupsToAShare, 2*plan.MiB, 16*plan.MiB), leastGroup)),
 		Compress:   p.compresses(),
 		Crowded:    crowded > 1,

@@ -35,7 +35,7 @@ func (p *step) enlargeWaves() bool {
 func (j *job) holdOtherTable(why *flow.Shortage) bool {
 	var root *flow.Node
 	mirror := j.Mirror
-	if j.Mirror = nil; why.Footprint == 0 || j.Totals.Steps > 0 || !j.Step.hasOrderToLose() || exactjson.Unmarshal(mirror, &root) != nil || root == nil {
+	if j.Mirror = nil; why.Footprint == 0 || j.Totals.Steps > 0 || j.Setting.isHeldBack() || !j.Step.hasOrderToLose() || exactjson.Unmarshal(mirror, &root) != nil || root == nil {
 		return false
 	}
 	other, err := flow.New(root, len(j.Tables), j.Setting.room())

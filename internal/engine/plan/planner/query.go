@@ -46,7 +46,9 @@ func (p *step) query() plan.Query {
 	var scans [2]plan.Source
 	for at, pipe := range pipesOf(s) {
 		scan, t := pipe.Scan.Scan, p.tables[at]
-		if scan.Table, q.Tables[at] = at, t.Table; at < len(scans) {
+		scan.Table, q.Tables[at] = at, t.Table
+		q.Tables[at].Admitted = t.Spooled && p.job.isRationed() // But for the ration, these rows might never have been read back.
+		if at < len(scans) {
 			scans[at].Scan = &scan
 			continue
 		}

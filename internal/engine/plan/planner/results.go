@@ -25,6 +25,7 @@ type taken struct {
 func (p *step) take(results []plan.Result) (t taken, err error) {
 	worst := worstOf(results)
 	p.Overruns = 0
+	p.job.Bulky = p.job.Bulky || slices.ContainsFunc(results, func(r plan.Result) bool { return r.Bulky })
 	switch {
 	case p.Phase == sampling:
 		p.takeSample(worst.Sample)
@@ -109,7 +110,7 @@ func (p *step) shrinkWaves(set plan.SetID, oneKey bool) *flow.Shortage {
 	case !oneKey && waves < mostWaves && rows > 1:
 		p.WaveRows = min(float64(rows), cmp.Or(p.WaveRows, float64(rows))) / shrink
 	case p.enlargeWaves():
-	case p.spec.MayShuffle && p.Outgrown == 0: // A set that has outgrown its estimate has the waves' room, which smaller ones give back.
+	case p.spec.MayShuffle && !p.keepsRowsInPlace() && p.Outgrown == 0: // A set that has outgrown its estimate has the waves' room, which smaller ones give back.
 		p.Plan, p.Reason = PlanShuffle, "the answers to a lookup did not fit in memory, so the rows that remained were shuffled, and lost their order"
 	default:
 		return &flow.Shortage{Set: set, OneKey: true}

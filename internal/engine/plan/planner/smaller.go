@@ -56,6 +56,18 @@ func (r *ration) apply(s lockstep.Saved) *lockstep.Saved {
 // isRationed reports whether the job is planned for less memory than its workers may have.
 func (s *setting) isRationed() bool { return s.saved.Memory <= max(s.Ration.Memory, s.Ration.Least) }
 
+// isHeldBack reports whether it is rationed, and the ration could still grow.
+func (s *setting) isHeldBack() bool { return s.saved.Memory < s.realMemory }
+
+// keepsRowsInPlace reports whether the step must not choose a shuffle. That has room only for
+// smaller rows than a lookup has, and neither a ration nor a spill may fail a job for a row that would have fitted.
+func (p *step) keepsRowsInPlace() bool {
+	if p.tables[skew.Probe].Spooled {
+		return p.job.Bulky
+	}
+	return p.job.isHeldBack()
+}
+
 // replan has the next round differ from the one last planned, which was too much for a worker or for other workers.
 func (p *step) replan() {
 	switch s := p.saved; {
