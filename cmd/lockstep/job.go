@@ -125,7 +125,7 @@ func startOf(file string) string {
 // The error is nil only if the job's output is committed, or a dry run has its estimate.
 func (j *jobFlags) run(ctx context.Context, program lockstep.Program, args []byte, out string) (*report.Report, error) {
 	j.Program, j.Args, j.Out, j.Progress = program, args, out, os.Stderr
-	closeEvents, err := j.complete()
+	closeEvents, err := j.complete(ctx)
 	if err != nil {
 		return nil, refusal{err}
 	}
@@ -155,7 +155,7 @@ func (j *jobFlags) run(ctx context.Context, program lockstep.Program, args []byt
 }
 
 // complete sets the fields of the job that no one flag does.
-func (j *jobFlags) complete() (closeEvents func(), err error) {
+func (j *jobFlags) complete(ctx context.Context) (closeEvents func(), err error) {
 	if err := j.check(); err != nil {
 		return nil, err
 	}
@@ -167,12 +167,8 @@ func (j *jobFlags) complete() (closeEvents func(), err error) {
 	if j.events == "" || j.dryRun {
 		return func() {}, nil
 	}
-	file, err := os.OpenFile(j.events, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
-	if err != nil {
-		return nil, fmt.Errorf("--events: %w", err)
-	}
-	j.Events = file
-	return func() { file.Close() }, nil
+	j.Events, closeEvents, err = openEvents(ctx, j.events)
+	return closeEvents, err
 }
 
 // platform returns the lab, unless the flags name another platform.

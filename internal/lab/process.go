@@ -74,7 +74,7 @@ func (sv *supervisor) start(p *process, c Command, env []string, more ...uintptr
 		err = p.inside(func() (err error) {
 			p.pid, err = syscall.ForkExec(c.Path, append([]string{processName}, c.Args...), &syscall.ProcAttr{
 				Env:   env,
-				Files: append([]uintptr{input.Fd(), uintptr(ends[1]), uintptr(syscall.Stderr)}, more...),
+				Files: append([]uintptr{input.Fd(), uintptr(ends[1]), sv.stderr}, more...),
 				Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 			})
 			return err

@@ -30,6 +30,7 @@ import (
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
+	"lockstep/internal/spool"
 )
 
 const (
@@ -41,6 +42,8 @@ const (
 	// startsAtOnce lets the first workers run while the last are still being built.
 	startsAtOnce = 16
 	httpTimeout  = 30 * time.Second
+	// stderrDelay is how long the standard error is still read at the end. A process that a step has detached may keep it open for good.
+	stderrDelay = time.Second
 )
 
 // request goes to the supervisor's standard input. The first has Config, and each
@@ -84,10 +87,7 @@ func Init() {
 	case supervisorPart:
 		// A worker needs every one of its descriptors, so it inherits none of ours.
 		_ = unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)
-		out := newOutbox(os.Stdout)
-		sv := &supervisor{notices: json.NewEncoder(out), processes: map[int]*process{}, links: map[netip.Addr]*network.Attachment{}, storeProxies: map[string]string{}}
-		sv.serveRequests(json.NewDecoder(os.Stdin))
-		out.close()
+		logError("starting", supervise())
 		os.Exit(0)
 	case tcpProxyPart, httpsProxyPart:
 		logError("forwarding to the store", serveStoreProxy(part, os.Args[len(os.Args)-1]))
@@ -96,6 +96,28 @@ func Init() {
 		logError("modelling the store", serveStoreModel(os.Args[len(os.Args)-2], os.Args[len(os.Args)-1]))
 		os.Exit(1)
 	}
+}
+
+// supervise runs a lab. What it has for its caller is spooled, so that a job goes on while that is stopped.
+func supervise() error {
+	printed, stderr, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	notices, text := spool.New(os.Stdout, spool.Patience), spool.New(os.Stderr, spool.Patience)
+	var copying sync.WaitGroup
+	copying.Go(func() { _, _ = io.Copy(text, printed) })
+	sv := &supervisor{
+		notices: json.NewEncoder(notices), stderr: stderr.Fd(),
+		processes: map[int]*process{}, links: map[netip.Addr]*network.Attachment{}, storeProxies: map[string]string{},
+	}
+	sv.serveRequests(json.NewDecoder(os.Stdin))
+	_ = unix.Dup3(syscall.Stderr, int(stderr.Fd()), unix.O_CLOEXEC) // This closes our end. A start that is under way may still use its number.
+	_ = printed.SetReadDeadline(time.Now().Add(stderrDelay))
+	copying.Wait()
+	// These fail only if the caller is gone, and then the kernel kills us.
+	_, _ = text.Close(context.Background()), notices.Close(context.Background())
+	return nil
 }
 
 // supervisor is the child process that runs a lab. The goroutines that it does
@@ -120,6 +142,7 @@ type supervisor struct {
 
 	notifying sync.Mutex
 	notices   *json.Encoder
+	stderr    uintptr // of the processes
 
 	mu        sync.Mutex
 	processes map[int]*process
@@ -273,7 +296,7 @@ func (sv *supervisor) close() {
 func (sv *supervisor) notify(n notice) {
 	sv.notifying.Lock()
 	defer sv.notifying.Unlock()
-	_ = sv.notices.Encode(n) // The outbox takes anything.
+	_ = sv.notices.Encode(n) // It fails only if the caller is gone.
 }
 
 // Write passes on one of the lab's own events.

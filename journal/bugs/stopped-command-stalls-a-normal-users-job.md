@@ -4,17 +4,26 @@
 
 **Cause.** The lab's supervisor wrote every event straight into a pipe to the command. Once a user's pipes take too much memory, Linux gives a new one 8 KiB and not 64, and each lab's forwarder holds 32 MiB of them. That pipe filled, then the coordinator's own, and the coordinator waited. Root has no such limit.
 
-**Fix.** The supervisor keeps up to 256 notices in a queue of its own. A command that stays stopped for longer than that still holds the job up, until it goes on.
+**First fix.** The supervisor kept up to 256 notices in a queue of its own. A command that stayed stopped for longer still held the job up, on every platform. With the allowance used up, the two scenarios then passed three times of three.
 
-**Test.** `TestNoticesWaitInOrderForACallerThatIsStopped`. With the allowance used up, the two scenarios then passed three times of three.
-
-**Cost.** One more copy of each event. Those in the queue are lost if the supervisor is killed.
-
-**Tries that failed.** The queue first held 4,096. An independent tester read `--events` at 100 lines a second and pressed Ctrl-C. That took 35 s, the last events were lost, and the command counted hundreds of saved rounds too few. With so slow a reader it counted about 15 too few even without a queue, which is [a known issue](status-falls-after-ctrl-c.md), and the queue adds to that.
+**Tries that failed.** The queue first held 4,096. An independent tester read `--events` at 100 lines a second and pressed Ctrl-C. That took 35 s, the last events were lost, and the command counted hundreds of saved rounds too few. With so slow a reader it counted about 15 too few even without a queue, which was [another bug](status-falls-after-ctrl-c.md), and the queue added to that.
 
 **Not chosen.** A socket in place of the pipe has no such limit, but a program could then not open `/dev/stdout` before it calls `lockstep.Main`.
 
-**Test of what is left.** [stopped-command-holds-its-job-up.py](../../test/known/testdata/slow/stopped-command-holds-its-job-up.py) is expected to fail.
+## The spool
+
+`internal/spool` replaces that queue. It stands wherever a job writes to its command: the lab's notices, what its processes print, and the events of a coordinator and of a launcher's worker.
+A write waits until the reader has taken one, as with a pipe, but not for a reader that has taken nothing for half a second. The backlog goes to memory, and after 1 MiB to a file with no name.
+If `--events` is no regular file, the command spools that too and never waits, so a slow reader no longer delays what the command hears.
+
+**Why it waits at all.** A plain queue was rejected on paper. A process that is killed would lose its last events, which the check of the promises needs. And a step that prints faster than a terminal shows would fill the disk.
+
+**Cost.** A copy and a hand-over between goroutines for each line. A process that is killed while its command is stopped loses its backlog. A command waits at its end for the reader of `--events`:
+after an interrupt for 10 s, and it then says how many lines were left. With 1 GiB spooled, or no room in `TMPDIR`, the job waits as before.
+
+**What still needs the command.** It replaces a lost coordinator, runs a launcher's commands, and reads what those print. That is its work, so it is in the manual and not among the bugs.
+
+**Tests.** `test_a_job_finishes_while_its_command_is_stopped`, `test_a_job_finishes_before_its_events_are_read`, and those of `internal/spool`.
 
 ## A stopped command that died as it woke
 

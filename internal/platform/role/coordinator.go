@@ -26,6 +26,7 @@ import (
 	"lockstep/internal/python/library"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
+	"lockstep/internal/spool"
 	"lockstep/store"
 )
 
@@ -80,7 +81,9 @@ func coordinate(args []string, programs []Program, own build.ID) int {
 			return exitUsage
 		}
 	}
-	f.events = claimStdout()
+	events := spool.New(claimStdout(), spool.Patience) // The command may be stopped.
+	defer func() { _ = events.Close(context.Background()) }()
+	f.events = events
 	// An interrupt ends the job. SIGTERM is aimed at this process, as when its
 	// machine is drained, and is left to kill it so that another takes over.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)

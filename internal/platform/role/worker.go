@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/report/event"
+	"lockstep/internal/spool"
 	"lockstep/internal/worker"
 	"lockstep/store"
 )
@@ -39,7 +40,7 @@ const exitUnfit = 1
 func onPlatform() bool { return os.Getenv(launch.RuntimeVariable) != "" }
 
 func work(programs []Program, own build.ID) int {
-	serve := launch.Serve
+	serve, events := launch.Serve, claimStdout()
 	if !onPlatform() {
 		ticket, found := launch.TakeTicket()
 		if !found {
@@ -50,12 +51,14 @@ func work(programs []Program, own build.ID) int {
 		if ticket.Inquiry != nil {
 			return answer(ticket)
 		}
-		serve = ticket.Serve
+		spooled := spool.New(events, spool.Patience) // The job's command reads them, and may be stopped.
+		defer func() { _ = spooled.Close(context.Background()) }()
+		serve, events = ticket.Serve, spooled
 	}
 	// Its connections, and what it has learnt of the store, last from one invocation to the next.
 	stores := store.NewClient(store.Limits{})
 	host := worker.Host{
-		Events:   event.NewRecorder(claimStdout(), string(identity.Worker)),
+		Events:   event.NewRecorder(events, string(identity.Worker)),
 		Build:    own,
 		Programs: map[string]worker.Program{},
 		Prepare:  func(s *control.Settings) { prepare(s, stores) },
