@@ -43,6 +43,7 @@ func Get(n int) []byte {
 
 // Fresh returns n bytes that are neither zeroed nor touched. If a block's first page has been used before, make clears all of it.
 func Fresh(n int) []byte {
+	beforeTaking(n)
 	var block strings.Builder          // Go has no other way to ask.
 	block.Grow(max(n, smallestBuffer)) // A tiny one would not be aligned.
 	block.WriteByte(0)

@@ -19,8 +19,16 @@ func View[T any](b []byte) []T {
 // Grow makes room for n more. A small slice doubles: growing by a quarter, as
 // append does, touches five times its final size in fresh memory.
 func Grow[T any](s []T, n int) []T {
+	if n <= cap(s)-len(s) {
+		return s
+	}
+	return grown(s, n)
+}
+
+func grown[T any](s []T, n int) []T {
 	const small = 8 << 20 // bytes
-	if n > cap(s)-len(s) && cap(s)*int(unsafe.Sizeof(s[0])) < small {
+	size := int(unsafe.Sizeof(s[0]))
+	if beforeTaking((len(s) + n) * size); cap(s)*size < small {
 		return append(make([]T, 0, max(2*cap(s), len(s)+n+n/8)), s...)
 	}
 	return slices.Grow(s, n)
