@@ -6,6 +6,7 @@
 // overlap are then the same thing: two bounds.
 //
 //	bounds.go  finding the bounds in a condition, and their values as words
+//	scale.go   the words of values that do not fit one
 //	index.go   sorting each key's partners by one bound, and linking them by another
 //	search.go  finding the partners of rows
 package interval
@@ -14,7 +15,6 @@ import (
 	"slices"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/expr"
 )
 
@@ -61,15 +61,6 @@ func Split(condition *expr.Expr, own int) (bounds Bounds, rest *expr.Expr) {
 	}
 	// Those that follow from one conjunct, such as an equality, belong together. An Index takes the first two that look best.
 	return slices.Concat(bounds[written:], bounds[:written]), expr.And(others...)
-}
-
-// A scale has the distinct values of the partners in order, as expr.KeyOf writes them. It is for a type that does not fit a word.
-type scale []string
-
-// word returns an odd number for a value that the scale has, and for any other the even one between its neighbours'.
-func (s scale) word(value []byte) int64 {
-	place, found := slices.BinarySearch(s, string(value))
-	return int64(2*place + mem.Bit(found))
 }
 
 // A reader computes one side of a bound. One goroutine owns it.
@@ -123,7 +114,7 @@ func around(rows int, do func(from, to int) error) (failed []int) {
 
 // read fills words with those of some rows, and sets null where the value is NULL. It returns the places of those
 // that cannot be computed. That is an error only if the whole condition gets to them, so the bound must allow them.
-func (r *reader) read(words []int64, null []bool, b *columnar.Batch, rows []int32, s scale) (failed []int) {
+func (r *reader) read(words []int64, null []bool, b *columnar.Batch, rows []int32, s *scale) (failed []int) {
 	failed = around(len(rows), func(from, to int) error {
 		if r.keys == nil {
 			return r.value.Words(words[from:to], null[from:to], b, rows[from:to])

@@ -15,7 +15,7 @@ import (
 
 // An Index has the partners of each key, sorted by one bound. So those that this allows are the first few, and they are
 // walked from the last. Where a second bound rules one out, links lead past all others that it rules out too.
-// The order of a key's matches depends only on that key's partners. Goroutines may share it.
+// The order of a key's matches depends only on that key's partners, unless a scale is a sample. Goroutines may share it.
 type Index struct {
 	scales []scale // by bound
 	keys   []span
@@ -27,7 +27,7 @@ type Index struct {
 	bins []int32
 	// words, by bound and row, is kept only if there are more than two bounds.
 	words [][]int64
-	// open says that a bound of some partner cannot be computed.
+	// open says that a bound of some partner cannot be computed, or that a scale is a sample.
 	open bool
 }
 
@@ -59,7 +59,7 @@ type Partners struct {
 func (bounds Bounds) Index(p Partners) (*Index, error) {
 	x, null := &Index{scales: make([]scale, len(bounds)), keys: make([]span, p.Groups.Len())}, make([]bool, p.Rows)
 	for i, b := range bounds {
-		x.words = append(x.words, make([]int64, p.Rows))
+		x.words, x.scales[i].room = append(x.words, make([]int64, p.Rows)), max(scaleBytes*p.Rows, leastScales)/len(bounds)
 		if err := x.read(b, p, x.words[i], null, &x.scales[i]); err != nil {
 			return nil, err
 		}
@@ -91,17 +91,16 @@ func (x *Index) read(b bound, p Partners, words []int64, null []bool, s *scale) 
 	}
 	for at := 0; r.keys != nil && at < p.Rows; {
 		batch, n := p.Read(at)
-		*s = slices.Grow(*s, p.Rows-at)
 		around(n, func(from, to int) error {
-			return r.eachKey(batch, expr.All(n)[from:to], null[at+from:], func(_ int, value []byte) { *s = append(*s, string(value)) })
+			return r.eachKey(batch, expr.All(n)[from:to], null[at+from:], func(_ int, value []byte) { s.add(value) })
 		})
 		at += n
 	}
-	slices.Sort(*s)
-	*s = slices.Compact(*s)
+	s.finish()
+	x.open = x.open || s.isSample()
 	for at := 0; at < p.Rows; {
 		batch, n := p.Read(at)
-		for _, i := range r.read(words[at:], null[at:], batch, expr.All(n), *s) {
+		for _, i := range r.read(words[at:], null[at:], batch, expr.All(n), s) {
 			words[at+i], x.open = math.MinInt64, true
 		}
 		at += n

@@ -42,8 +42,11 @@ func (s *Search) Begin(x *Index, b *columnar.Batch, rows, keys []int32) (exact b
 	clear(null)
 	for i, r := range s.readers {
 		words := mem.Resize(&s.words[i], len(rows))
-		failed := r.read(words, null, b, rows, x.scales[i])
+		failed := r.read(words, null, b, rows, &x.scales[i])
 		for row := 0; s.bounds[i].strict && row < len(words); row++ {
+			if x.scales[i].hasTies(words[row], s.bounds[i].inverted) {
+				continue
+			}
 			null[row] = null[row] || words[row] == math.MinInt64
 			words[row]--
 		}
