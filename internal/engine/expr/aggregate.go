@@ -90,7 +90,8 @@ type accumulator interface {
 type States struct {
 	accumulator        accumulator
 	arg, filter, read  kernel
-	groups, chunk      int
+	groups             int
+	chunks             *chunker
 	state, result      *vector
 	toState, toResults *writer
 
@@ -122,7 +123,7 @@ func NewStates(a *Aggregate, input *columnar.Schema) (*States, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.chunk = chunkRowsFor(a.Arg, a.Filter)
+	s.chunks = c.chunks
 	if s.arg = c.compile(Bool(true)); a.Arg != nil {
 		s.arg = c.compile(a.Arg)
 	}
@@ -149,7 +150,7 @@ func (s *States) Size() int { return s.accumulator.size() }
 
 // Update adds row rows[i] of b to group groups[i], for each i that passes the filter.
 func (s *States) Update(b *columnar.Batch, rows, groups []int32) error {
-	return inChunksOf(s.chunk, len(rows), func(from, to int) {
+	return s.chunks.each(len(rows), func(from, to int) {
 		p := &s.passed
 		if p.rows, p.places = rows[from:to], groups[from:to]; s.filter != nil {
 			p.keep(p, flagsOf(s.filter(b.Columns, p.rows), 1, &s.flags), 1)

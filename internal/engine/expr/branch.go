@@ -46,8 +46,9 @@ func (c compiler) condition(e *Expr) kernel {
 		return c.compile(e)
 	}
 	var args []kernel
+	truth := newVector(e.Type)
 	for _, arg := range e.Args {
-		args = append(args, strict(e.Type, isTrue, c.condition(arg)))
+		args = append(args, strictInto(truth, isTrue, c.condition(arg)))
 	}
 	return logic(e.Op, args, new(subset))
 }
@@ -95,6 +96,19 @@ type patchwork struct {
 	values  *vector
 	sources []int32 // for each row, the place of its value
 	out     vector
+	chunks  *chunker
+}
+
+func (c compiler) patchwork(t Type) *patchwork {
+	return &patchwork{values: newVector(t), chunks: c.chunks}
+}
+
+// add copies values that no row has yet.
+func (p *patchwork) add(v *vector) {
+	if v.kind.isBytes() {
+		p.chunks.reserve(v.textBytes(), p.values, &p.out)
+	}
+	p.values.append(v)
 }
 
 func (p *patchwork) begin(n int) {
@@ -107,15 +121,15 @@ func (p *patchwork) put(places []int32, v *vector) {
 	for i, place := range places {
 		sources[place] = first + int32(i)
 	}
-	p.values.append(v)
+	p.add(v)
 }
 
 func (p *patchwork) result() *vector { return p.out.pick(p.values, p.sources) }
 
-func choose(t Type, args []kernel) kernel {
+func choose(p *patchwork, args []kernel) kernel {
 	var open, taken subset
 	var room []byte
-	p, last := patchwork{values: newVector(t)}, len(args)-1
+	last := len(args) - 1
 	return func(columns []columnar.Column, rows []int32) *vector {
 		p.begin(len(rows))
 		open.begin(rows)
@@ -133,9 +147,8 @@ func choose(t Type, args []kernel) kernel {
 	}
 }
 
-func coalesce(t Type, args []kernel) kernel {
+func coalesce(p *patchwork, args []kernel) kernel {
 	var open subset
-	p := patchwork{values: newVector(t)}
 	return func(columns []columnar.Column, rows []int32) *vector {
 		p.begin(len(rows))
 		open.begin(rows)
@@ -152,8 +165,8 @@ func coalesce(t Type, args []kernel) kernel {
 }
 
 // extreme returns the kernel of least or greatest, which ignore NULLs.
-func extreme(e *Expr, args []kernel) kernel {
-	p, better := patchwork{values: newVector(e.Type)}, 1-2*mem.Bit(e.Op == "least")
+func extreme(e *Expr, p *patchwork, args []kernel) kernel {
+	better := 1 - 2*mem.Bit(e.Op == "least")
 	return func(columns []columnar.Column, rows []int32) *vector {
 		p.begin(len(rows))
 		p.put(All(len(rows)), args[0](columns, rows))
@@ -164,7 +177,7 @@ func extreme(e *Expr, args []kernel) kernel {
 					p.sources[i] = int32(p.values.n + i)
 				}
 			}
-			p.values.append(v)
+			p.add(v)
 		}
 		for i := 0; e.Type.Kind == Float && len(args) > 1 && i < p.values.n; i++ {
 			if f := &p.values.floats()[i]; *f == 0 || math.IsNaN(*f) { // In DuckDB these lose their sign.
@@ -176,10 +189,10 @@ func extreme(e *Expr, args []kernel) kernel {
 }
 
 // element returns the kernel of list[position]. The first is 1 and the last -1, and outside the list it is NULL.
-func element(t Type, list, position kernel) kernel {
+func element(t Type, p *patchwork, list, position kernel) kernel {
 	var places, chosen []int32
 	var elements vector
-	p, null := patchwork{values: newVector(t)}, oneNull(t)
+	null := oneNull(t)
 	return func(columns []columnar.Column, rows []int32) *vector {
 		lists, positions := list(columns, rows), position(columns, rows)
 		places, chosen = places[:0], chosen[:0]

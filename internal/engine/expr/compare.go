@@ -115,10 +115,11 @@ func (c compiler) in(e *Expr) kernel {
 	next := func(columns []columnar.Column, rows []int32) *vector { values = value(columns, rows); return values }
 	again := func([]columnar.Column, []int32) *vector { return picked.pick(values, open.places) }
 	if constants.n > 0 { // No struct or list is a constant.
-		tests, next = append(tests, strict(e.Type, memberOf(constants), next)), again
+		tests, next = append(tests, strict(e.Type, memberOf(constants, c.chunks.spareSlots()), next)), again
 	}
+	truth, isEqual := newVector(e.Type), comparer(equal)
 	for _, other := range others {
-		tests, next = append(tests, strict(e.Type, comparer(equal), next, other)), again
+		tests, next = append(tests, strictInto(truth, isEqual, next, other)), again
 	}
 	if len(tests) == 1 {
 		return tests[0]
@@ -128,7 +129,7 @@ func (c compiler) in(e *Expr) kernel {
 
 // memberOf returns the test for being one of some values, which are not nested or NULL.
 // Their hash table is so empty that a search seldom goes beyond one slot.
-func memberOf(set *vector) operation {
+func memberOf(set *vector, leastSlots int) operation {
 	const spread = 0x9e3779b97f4a7c15
 	type slot struct {
 		key   int64
@@ -136,7 +137,7 @@ func memberOf(set *vector) operation {
 	}
 	var room []int64
 	const mostSpare = 1 << 15 // beyond those that keep a third of a large table empty
-	shift := 64 - max(bits.Len(uint(min(4*set.n, set.n*3/2+mostSpare))), 10)
+	shift := 64 - bits.Len(uint(max(min(4*set.n, set.n*3/2+mostSpare), leastSlots-1)))
 	table := make([]slot, 1<<(64-shift)+set.n+1) // It does not wrap around.
 	for i, key := range hashKeys(set, &room) {
 		at := uint64(key) * spread >> shift

@@ -10,9 +10,6 @@ import (
 	"lockstep/internal/data/columnar/mem"
 )
 
-// Kernels take at most so many rows at once, so that their vectors stay in a core's first cache.
-const chunkRows = 1024
-
 // A kernel computes a node for some rows, of which there is at least one. The caller
 // must not change the result, which is valid until the next call or until the columns change.
 //
@@ -40,37 +37,13 @@ func try(f func()) (err error) {
 	return nil
 }
 
-// inChunks is try for each chunk of n rows.
-func inChunks(n int, f func(from, to int)) error { return inChunksOf(chunkRows, n, f) }
-
-func inChunksOf(rows, n int, f func(from, to int)) error {
-	return try(func() {
-		for from := 0; from < n; from += rows {
-			f(from, min(from+rows, n))
-		}
-	})
-}
-
-// chunkRowsFor returns fewer than chunkRows for trees of thousands of nodes, since each node keeps a vector of that many values.
-func chunkRowsFor(trees ...*Expr) int {
-	const mostValues = 1 << 20
-	nodes := 1
-	for _, e := range trees {
-		e.Walk(func(*Expr) bool {
-			nodes++
-			return true
-		})
-	}
-	return min(max(mostValues/nodes, 1), chunkRows)
-}
-
 // An Evaluator computes one expression. One goroutine owns it. After an error it can be used again.
 type Evaluator struct {
 	// Most need only one of these, and each takes about half a kilobyte for a node.
 	kernel func() kernel
 	filter func() filter
 	writer *writer
-	chunk  int // rows
+	chunks *chunker
 }
 
 // Compile prepares e for batches of a schema, in which e's columns are fields.
@@ -85,19 +58,34 @@ func Compile(e *Expr, input *columnar.Schema) (*Evaluator, error) {
 	}
 	return &Evaluator{
 		kernel: sync.OnceValue(func() kernel { return c.compile(e) }), filter: sync.OnceValue(func() filter { return c.filter(e) }),
-		writer: newWriter(e.Type), chunk: chunkRowsFor(e),
+		writer: newWriter(e.Type), chunks: c.chunks,
 	}, nil
 }
 
 // Eval appends a value for each of the given rows of b to dst, which has the leaves of the Field of the expression's
 // type, and ends up flat. Rows may repeat, in any order. An error is the data's: an overflow, a division by zero or a bad cast.
 func (v *Evaluator) Eval(dst []columnar.Column, b *columnar.Batch, rows []int32) error {
-	return inChunksOf(v.chunk, len(rows), func(from, to int) { v.writer.write(dst, v.kernel()(b.Columns, rows[from:to])) })
+	return v.chunks.each(len(rows), func(from, to int) { v.writer.write(dst, v.kernel()(b.Columns, rows[from:to])) })
+}
+
+// EvalWithin is Eval, but may stop once several rows take more than so many bytes. It reports whether dst has got all of them.
+func (v *Evaluator) EvalWithin(dst []columnar.Column, b *columnar.Batch, rows []int32, room int) (whole bool, _ error) {
+	err := v.chunks.each(len(rows), func(from, to int) {
+		if whole = room >= 0 || len(rows) == 1; !whole {
+			return
+		}
+		values := v.kernel()(b.Columns, rows[from:to])
+		bytes := values.textBytes()
+		v.chunks.reserve(max(bytes-v.chunks.bytes, 0)) // One constant or one entry may be copied for each row.
+		v.writer.write(dst, values)
+		room -= bytes
+	})
+	return whole, err
 }
 
 // Select appends to dst those of the given rows for which a condition is true. Dst may be rows[:0], unless those are All's.
 func (v *Evaluator) Select(dst []int32, b *columnar.Batch, rows []int32) ([]int32, error) {
-	err := inChunksOf(v.chunk, len(rows), func(from, to int) { dst = append(dst, v.filter()(b.Columns, rows[from:to])...) })
+	err := v.chunks.each(len(rows), func(from, to int) { dst = append(dst, v.filter()(b.Columns, rows[from:to])...) })
 	return dst, err
 }
 
@@ -153,7 +141,8 @@ func fold(e *Expr) (v *vector, err error) {
 }
 
 type compiler struct {
-	input *columnar.Schema
+	input  *columnar.Schema
+	chunks *chunker // nil for a constant
 	// given, if not nil, stands for every input: rows are places in it.
 	given *vector
 	// These say that a node above is computed only once, or once for each entry of a dictionary.
@@ -174,7 +163,7 @@ func newCompiler(input *columnar.Schema, trees ...*Expr) (c compiler, err error)
 			return false
 		})
 	}
-	return compiler{input: input}, err
+	return compiler{input: input, chunks: newChunker(trees...)}, err
 }
 
 func (c compiler) layout(path []int) *layout {
@@ -201,7 +190,7 @@ func (c compiler) compile(e *Expr) kernel {
 		return repeat(v)
 	}
 	// Arithmetic costs less than looking up its result.
-	if input := e.onlyInput(); !c.caching && c.given == nil && input != nil && (input.Type.Kind.isBytes() || input.Type.Kind.hasDate()) {
+	if input := e.onlyInput(); !c.caching && c.given == nil && input != nil && (input.Type.Kind.isBytes() || input.Type.Kind.hasDate()) && c.chunks.takeCache() {
 		c.caching = true
 		return (&entryCache{compute: c.compile(e), column: c.layout(input.Path()).first, results: newVector(e.Type)}).run
 	}
@@ -233,13 +222,13 @@ func (c compiler) compile(e *Expr) kernel {
 	case OpAnd, OpOr:
 		return logic(e.Op, args, new(subset))
 	case OpCase:
-		return choose(e.Type, args)
+		return choose(c.patchwork(e.Type), args)
 	case "coalesce":
-		return coalesce(e.Type, args)
+		return coalesce(c.patchwork(e.Type), args)
 	case "least", "greatest":
-		return extreme(e, args)
+		return extreme(e, c.patchwork(e.Type), args)
 	case OpElement:
-		return element(e.Type, args[0], args[1])
+		return element(e.Type, c.patchwork(e.Type), args[0], args[1])
 	case OpIsNull:
 		return isNull(args[0])
 	case OpProleptic:
@@ -250,7 +239,7 @@ func (c compiler) compile(e *Expr) kernel {
 			return repeat(oneNull(e.Type))
 		}
 	}
-	return strict(e.Type, operationOf(e), args...)
+	return strict(e.Type, c.chunks.reserving(e, operationOf(e)), args...)
 }
 
 // An operation fills in the values of out, which has room for them, and is already NULL wherever an operand is.
@@ -285,8 +274,11 @@ func operationOf(e *Expr) operation {
 }
 
 // strict returns the kernel of an operation whose result is NULL if any operand is.
-func strict(t Type, op operation, args ...kernel) kernel {
-	out, values := newVector(t), make([]*vector, len(args))
+func strict(t Type, op operation, args ...kernel) kernel { return strictInto(newVector(t), op, args...) }
+
+// strictInto is strict with a vector for the result. Kernels may share one if each result is used up before the next is called.
+func strictInto(out *vector, op operation, args ...kernel) kernel {
+	values := make([]*vector, len(args))
 	return func(columns []columnar.Column, rows []int32) *vector {
 		for i, arg := range args {
 			values[i] = arg(columns, rows)
@@ -308,14 +300,14 @@ var zeros [chunkRows]int32
 
 // repeat returns the kernel of a constant. It is a whole vector, so that no operation needs a second loop for one.
 func repeat(one *vector) kernel {
-	var full, out vector
+	var out vector
+	filled := 0
 	one.magnitude()
 	return func(_ []columnar.Column, rows []int32) *vector {
 		n := len(rows)
-		if n > full.n || one.kind == Struct {
-			full.pick(one, zeros[:n])
+		if n > filled || one.kind == Struct {
+			filled = out.pick(one, zeros[:n]).n
 		}
-		out = full
 		out.n, out.null, out.ints, out.high = n, out.null[:n*len(one.null)], out.ints[:n*len(one.ints)], out.high[:n*len(one.high)]
 		out.starts, out.ends = out.starts[:n*len(one.starts)], out.ends[:n*len(one.ends)]
 		return &out

@@ -63,6 +63,8 @@ type Expr struct {
 	Text  string  `json:",omitempty"`
 	// Literal marks a string or a whole number as it was written, which takes the type of what it meets if it can.
 	Literal bool `json:",omitempty"`
+
+	roomKiB uint32 // see Limit
 }
 
 // Column returns a field of the input, of the type that TypesOf gives it, or of the type whose Field it is.

@@ -55,7 +55,7 @@ func whereTrue(condition kernel) filter {
 // byEntry returns a filter that asks another once for each entry of a dictionary, if their condition reads one column.
 func (c compiler) byEntry(e *Expr, general filter) filter {
 	input := e.onlyInput()
-	if input == nil || input.Type.Kind.isNested() {
+	if input == nil || input.Type.Kind.isNested() || !c.chunks.takeCache() {
 		return general
 	}
 	return (&entryFilter{general: general, column: c.layout(input.Path()).first}).run

@@ -18,7 +18,7 @@ type Groups struct {
 	writers []*writer
 	// inputs has the column that each expression reads, if each reads only one.
 	inputs []int
-	chunk  int // rows
+	chunks *chunker
 
 	n    int
 	kept []*vector // the values of the groups
@@ -44,11 +44,11 @@ type slot struct {
 
 // NewGroups returns no groups, for batches of a schema. Without expressions, all rows are of one group.
 func NewGroups(by []*Expr, input *columnar.Schema) (*Groups, error) {
-	kernels, err := compileKeys(by, input)
+	kernels, chunks, err := compileKeys(by, input)
 	if err != nil {
 		return nil, err
 	}
-	g := &Groups{kernels: kernels, chunk: chunkRowsFor(by...), values: make([]*vector, len(by)), picked: make([]vector, len(by))}
+	g := &Groups{kernels: kernels, chunks: chunks, values: make([]*vector, len(by)), picked: make([]vector, len(by))}
 	g.words, g.packed = make([][]int64, len(by)), make([]packedStrings, len(by))
 	for _, e := range by {
 		g.kept, g.writers = append(g.kept, newVector(e.Type)), append(g.writers, newWriter(e.Type))
@@ -142,7 +142,7 @@ func (g *Groups) findCoded(groups []int32, b *columnar.Batch, rows []int32, comb
 }
 
 func (g *Groups) findHashed(groups []int32, b *columnar.Batch, rows []int32) error {
-	return inChunksOf(g.chunk, len(rows), func(from, to int) {
+	return g.chunks.each(len(rows), func(from, to int) {
 		hashes, groups := mem.Resize(&g.hashes, to-from), groups[from:to]
 		clear(hashes)
 		for j, k := range g.kernels {

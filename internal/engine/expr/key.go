@@ -99,18 +99,18 @@ func keyOperation(out *vector, args []*vector) {
 }
 
 // compileKeys returns the kernels of some values that are to be compared.
-func compileKeys(values []*Expr, input *columnar.Schema) (kernels []kernel, err error) {
+func compileKeys(values []*Expr, input *columnar.Schema) (kernels []kernel, _ *chunker, err error) {
 	c, err := newCompiler(input, values...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, e := range values {
 		if err := checkOrdered(e); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		kernels = append(kernels, c.compile(e))
 	}
-	return kernels, nil
+	return kernels, c.chunks, nil
 }
 
 // A SortKey is one expression of an ORDER BY.
@@ -155,7 +155,7 @@ type Order struct {
 	by      []SortKey
 	kernels []kernel
 	values  []*vector
-	chunk   int // rows
+	chunks  *chunker
 }
 
 // NewOrder prepares an ORDER BY for batches of a schema.
@@ -164,14 +164,14 @@ func NewOrder(by []SortKey, input *columnar.Schema) (*Order, error) {
 	for i, key := range by {
 		values[i] = key.Value
 	}
-	kernels, err := compileKeys(values, input)
-	return &Order{by, kernels, make([]*vector, len(by)), chunkRowsFor(values...)}, err
+	kernels, chunks, err := compileKeys(values, input)
+	return &Order{by, kernels, make([]*vector, len(by)), chunks}, err
 }
 
 // Append adds to dst the keys of some rows of b. An error is the data's.
 func (o *Order) Append(dst *Keys, b *columnar.Batch, rows []int32) error {
 	const usualBytes = 16
-	return inChunksOf(o.chunk, len(rows), func(from, to int) {
+	return o.chunks.each(len(rows), func(from, to int) {
 		for j, k := range o.kernels {
 			o.values[j] = k(b.Columns, rows[from:to])
 		}

@@ -37,6 +37,21 @@ func (e *Expr) Pack() {
 	})
 }
 
+// Compact changes e, so that it has one node for each column, however often it reads that.
+func (e *Expr) Compact() {
+	columns := map[int]*Expr{}
+	e.Walk(func(n *Expr) bool {
+		for i, arg := range n.Args {
+			if first := columns[arg.Index]; arg.Equal(first) {
+				n.Args[i] = first
+			} else if arg.Op == OpColumn {
+				columns[arg.Index] = arg
+			}
+		}
+		return true
+	})
+}
+
 // asString returns the value of a short string that is computed from constants, as a collation makes each item. Otherwise it returns e.
 func (e *Expr) asString() *Expr {
 	const longest = 1024 // or a repeat could fill the plan
@@ -52,21 +67,23 @@ func (e *Expr) asString() *Expr {
 
 // Terms counts the nodes that a worker must hold for e. A literal in a list is one, whatever its casts, and none if it is packed.
 func (e *Expr) Terms() (terms int64) {
-	const leastItem, comparison = 3, 2 // of an item that is compared by itself, with kernels of its own
+	const comparison, table = 1, 1 // of an item that is compared by itself, and of those that are not
 	e.Walk(func(n *Expr) bool {
 		if terms++; n.Op != OpIn {
 			return true
 		}
-		terms += n.Args[0].Terms()
+		terms += n.Args[0].Terms() + table
+		var constants int64
 		for _, item := range n.Args[1:] {
 			if _, ok := item.literal(); ok {
-				terms++
+				constants++
 			} else if item.isConstant() {
-				terms += item.Terms()
+				constants += item.Terms()
 			} else {
-				terms += max(item.Terms(), leastItem) + comparison
+				terms += item.Terms() + comparison
 			}
 		}
+		terms += constants * 4 / 5 // They keep no kernel.
 		return false
 	})
 	return terms

@@ -41,22 +41,27 @@ func layoutOf(field columnar.Field, column int) *layout {
 
 // reader returns the kernel for a field or a member of type t. It touches only that one's columns.
 func (l *layout) reader(t Type) kernel {
-	var r leafReader
-	var starts []int32
-	v, view := newVector(t), new(vector)
+	var r struct {
+		leafReader
+		starts []int32
+		ints   []int64 // v's own, which it does without while it has a column's
+	}
+	v := newVector(t)
 	return func(columns []columnar.Column, rows []int32) *vector {
 		if c := &columns[l.first]; l.children == nil && isPlain(c.Leaf) && c.Leaf.Width == 8 && c.Dictionary == nil && areConsecutive(rows) {
-			*view = vector{kind: t.Kind, n: len(rows), null: view.null[:0], ints: columnar.Values[int64](c)[rows[0]:][:len(rows)]}
-			readNulls(view, c, rows, l.def)
-			return view
+			*v = vector{kind: v.kind, n: len(rows), null: v.null[:0], ints: columnar.Values[int64](c)[rows[0]:][:len(rows)]}
+			readNulls(v, c, rows, l.def)
+			return v
 		}
+		v.ints = r.ints
 		for i := l.first; i < l.end; i++ {
 			c, slots := &columns[i], rows
 			if c.Leaf.MaxRep > 0 {
-				slots = convert(mem.Resize(&starts, len(rows)), c.Starts, rows)
+				slots = convert(mem.Resize(&r.starts, len(rows)), c.Starts, rows)
 			}
 			r.descend(v, l, i, c, slots)
 		}
+		r.ints = v.ints
 		return v
 	}
 }

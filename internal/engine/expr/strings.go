@@ -138,6 +138,18 @@ func replace(dst []byte, args []*vector, i int) []byte {
 	return append(dst, s...)
 }
 
+// replacedBytes returns at least the bytes that replace makes for the values of out.
+func replacedBytes(out *vector, args []*vector) (n int) {
+	for i := range out.present {
+		s, old := args[0].text(i), args[1].text(i)
+		if gain := len(args[2].text(i)) - len(old); gain > 0 && old != "" {
+			n += gain * strings.Count(s, old)
+		}
+		n += len(s)
+	}
+	return n
+}
+
 // skip returns the bytes in the first n characters of s, or in all if it has fewer.
 func skip(s string, n int64) int {
 	for at := range s {

@@ -10,7 +10,7 @@ func (t Type) FitsWord() bool {
 
 // Words is Eval for a type that FitsWord. It fills words with numbers that compare as the values do, and sets null where one is NULL.
 func (v *Evaluator) Words(words []int64, null []bool, b *columnar.Batch, rows []int32) error {
-	return inChunks(len(rows), func(from, to int) {
+	return v.chunks.each(len(rows), func(from, to int) {
 		values, words, null := v.kernel()(b.Columns, rows[from:to]), words[from:to], null[from:to]
 		if copy(words, values.ints); values.kind.isFloat() {
 			for i, f := range values.floats()[:len(words)] {

@@ -1,6 +1,10 @@
 package plan
 
-import "lockstep/internal/engine/expr"
+import (
+	"cmp"
+
+	"lockstep/internal/engine/expr"
+)
 
 // An Operator has exactly one of its fields set, besides Schema. The columns of its expressions are fields of its input.
 type Operator struct {
@@ -34,6 +38,26 @@ type Operator struct {
 // IgnoresBatches reports whether it gives the same rows in the same order, wherever its batches end and whatever room it has.
 func (o *Operator) IgnoresBatches() bool {
 	return o.Project != nil || o.Compute != nil || o.Filter != nil || o.Lookup != nil
+}
+
+// Expressions returns all that it has. Some may be nil.
+func (o *Operator) Expressions() []*expr.Expr {
+	all := append([]*expr.Expr{o.Filter}, o.Compute...)
+	if o.Lookup != nil {
+		all = append(all, o.Lookup.Condition)
+	}
+	if a := cmp.Or(o.Combine, o.Merge); a != nil {
+		all = append(all, a.Groups...)
+		for _, call := range a.Calls {
+			all = append(all, call.Arg, call.Filter)
+		}
+	}
+	if order := cmp.Or(o.Top, o.Sample, o.Place, o.Sort); order != nil {
+		for _, key := range order.Keys {
+			all = append(all, key.Value)
+		}
+	}
+	return all
 }
 
 // Project gives some fields of each row, with the types of the operator's Schema. Null stands for a field that is always NULL.

@@ -153,6 +153,9 @@ func (b Budget) LargestRow(memory int64, matchers int, travels bool) int {
 	return max(room/copies, int(memory/128)/matchers)
 }
 
+// LargestComputedRow returns the size of a row that a worker could not write even if it held nothing else.
+func LargestComputedRow(memory int64) int { return int(memory / (MatcherCopies + 1)) }
+
 // PageBytes is what each of some readers may hold in pages, whose size the input chooses.
 func PageBytes(memory int64, readers int) int {
 	return int(lockstep.ProgramMemory(max(memory-ExchangeBytes, MiB))/2) / readers

@@ -27,14 +27,18 @@ type gatherer interface {
 var errMisplaced = errors.New("an operator cannot be run in its place")
 
 // local returns the operator at some place of a stage. set is the one that it needs whole, if any.
-func (st *planned) local(at int, set contents, z *plan.Sizes) (local, error) {
+func (st *planned) local(at int, set contents, z *plan.Sizes, memory int64) (local, error) {
 	o, in, out := &st.Operators[at], st.schemas[at], st.schemas[at+1]
 	room := int(combinerRoom(z)) / z.Matchers
 	switch {
 	case o.Project != nil:
 		return project.New(o.Project, out), nil
 	case o.Compute != nil:
-		return compute.New(o.Compute, in, out, z.BatchBytes)
+		c, err := compute.New(o.Compute, in, out, z.BatchBytes)
+		if err == nil {
+			c.LargestRow = plan.LargestComputedRow(memory)
+		}
+		return c, err
 	case o.Filter != nil:
 		return compute.NewFilter(o.Filter, in)
 	case o.Lookup != nil:
@@ -98,7 +102,7 @@ func (s *step) pipe(ctx context.Context, st *planned, from, to int, z *plan.Size
 		if err != nil {
 			return nil, err
 		}
-		o, err := st.local(at, set, z)
+		o, err := st.local(at, set, z, s.round.Memory())
 		if err != nil {
 			return nil, lockstep.Fatal(err)
 		}

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"runtime"
 
+	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op/pair"
@@ -115,6 +117,7 @@ func (s *step) openSet(id plan.SetID) (err error) {
 func (s *step) openStage(p *plan.Stage) (_ *planned, err error) {
 	st := &planned{Stage: p, schemas: make([]*columnar.Schema, 1+len(p.Operators))}
 	if load := p.Source.Load; load == nil {
+		s.fit(p.Source.Scan.Filter)
 		if st.table, err = s.openTable(p.Source.Scan); err != nil {
 			return nil, err
 		}
@@ -123,6 +126,7 @@ func (s *step) openStage(p *plan.Stage) (_ *planned, err error) {
 		st.schemas[0] = st.schemas[0].Select(s.sets[load.Set].Held...)
 	}
 	for i, o := range p.Operators {
+		s.fit(o.Expressions()...)
 		if st.schemas[i+1], err = s.parsed.parse(o.Schema); err == nil && o.Lookup != nil && s.wholes[o.Lookup.Set] == nil {
 			err = s.addLink(st, i)
 		}
@@ -134,6 +138,14 @@ func (s *step) openStage(p *plan.Stage) (_ *planned, err error) {
 		}
 	}
 	return st, nil
+}
+
+// fit changes some of the plan's expressions, so that they stay within the worker's memory.
+func (s *step) fit(expressions ...*expr.Expr) {
+	for _, e := range expressions {
+		e.Compact()
+		e.Limit(lockstep.ProgramMemory(s.round.Memory()))
+	}
 }
 
 func (s *step) addLink(st *planned, at int) (err error) {
@@ -154,11 +166,12 @@ func (s *step) addLink(st *planned, at int) (err error) {
 }
 
 func (s *step) openTable(p *plan.Scan) (*scan.Table, error) {
-	name, err := exactjson.Marshal(p)
-	if err == nil && s.tables[string(name)] == nil {
-		s.tables[string(name)], err = scan.Open(&s.Query.Tables[p.Table], p)
+	encoded, err := exactjson.Marshal(p)
+	name := fmt.Sprintf("%x", sha256.Sum256(encoded)) // A filter can take megabytes.
+	if err == nil && s.tables[name] == nil {
+		s.tables[name], err = scan.Open(&s.Query.Tables[p.Table], p)
 	}
-	return s.tables[string(name)], err
+	return s.tables[name], err
 }
 
 // matchers returns how many goroutines should write the output.

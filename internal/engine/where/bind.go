@@ -165,6 +165,7 @@ func (c *column) in(places []place) *expr.Expr {
 	}
 	if tests[0] = c.compare(expr.OpEqual, places[0]); len(list) > 1 {
 		tests[0] = call(expr.OpIn, list...)
+		tests[0].Pack()
 	}
 	if len(tests) == 1 {
 		return tests[0]

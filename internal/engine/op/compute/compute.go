@@ -4,6 +4,7 @@ package compute
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"lockstep"
@@ -16,6 +17,9 @@ import (
 
 // An Operator is a plan.Operator's Compute. It gives a row for each row, so Offset and Rejected stay as they are. Goroutines may share it.
 type Operator struct {
+	// LargestRow bounds what it computes of one row, in bytes. It must be set before any rows are read.
+	LargestRow int
+
 	values     []*expr.Expr
 	in, out    *columnar.Schema
 	batchBytes int
@@ -27,7 +31,7 @@ func New(values []*expr.Expr, in, out *columnar.Schema, batchBytes int) (*Operat
 	if len(values) != len(out.Fields) {
 		return nil, fmt.Errorf("%d values are computed for %d columns", len(values), len(out.Fields))
 	}
-	o := &Operator{values: values, in: in, out: out, batchBytes: batchBytes}
+	o := &Operator{LargestRow: math.MaxInt, values: values, in: in, out: out, batchBytes: batchBytes}
 	c, err := o.computer()
 	o.computers.Put(c)
 	return o, err
@@ -182,30 +186,55 @@ func (c *computer) withoutRejected(b op.Batch) []int32 {
 // evaluate makes c.results those of a batch's rows from first on, for as many of its n as there is room, and returns their end.
 func (r *reading) evaluate(c *computer, rows []int32, first, n int) (end int, err error) {
 	const firstStep, longestStep = 16, 2048
-	c.results.Reset()
+	if c.results.Reset(); rows == nil {
+		r.pad(c, n-first)
+		return n, nil
+	}
 	end = first
-	for size := 0; end < n && (end == first || size < r.batchBytes); {
-		step := min(max(r.batchBytes/max(c.rowBytes, 1), 1), longestStep, n-end)
-		if rows == nil {
-			step = n - end
-		} else if c.rowBytes == 0 {
+	for size, longest := 0, longestStep; end < n && (end == first || size < r.batchBytes); {
+		step := min(max(r.batchBytes/max(c.rowBytes, 1), 1), longest, n-end)
+		if c.rowBytes == 0 {
 			step = min(step, firstStep)
 		}
-		added := 0
-		for _, field := range r.computed {
-			dst := c.results.Columns[r.out.Fields[field].First:r.out.Fields[field].End]
-			if rows == nil {
-				for i := range dst {
-					dst[i].AppendNulls(step)
-				}
-			} else if err := c.evaluators[field].Eval(dst, &c.wide, rows[end:end+step]); err != nil {
-				return 0, err
-			}
-			added += (&columnar.Batch{Columns: dst}).RangeSize(end-first, end-first+step)
+		added, whole, err := r.add(c, rows[end:end+step], end-first)
+		switch {
+		case err != nil:
+			return 0, err
+		case whole:
+			end, size, c.rowBytes = end+step, size+added, added/step+1
+		default: // The rows have become much larger.
+			c.results.Reset()
+			end, size, longest = first, 0, step/2
 		}
-		end, size, c.rowBytes = end+step, size+added, added/step+1
 	}
 	return end, nil
+}
+
+// add computes some rows, of which c.results has so many before. It gives up if there are several, and they take far more than a batch may.
+func (r *reading) add(c *computer, rows []int32, before int) (bytes int, whole bool, err error) {
+	room := 2 * r.batchBytes
+	for _, field := range r.computed {
+		dst := c.results.Columns[r.out.Fields[field].First:r.out.Fields[field].End]
+		if whole, err = c.evaluators[field].EvalWithin(dst, &c.wide, rows, room-bytes); !whole || err != nil {
+			return 0, false, err
+		}
+		switch bytes += (&columnar.Batch{Columns: dst}).RangeSize(before, before+len(rows)); {
+		case len(rows) > 1 && bytes > room:
+			return 0, false, nil
+		case len(rows) == 1 && bytes > r.LargestRow:
+			return 0, false, fmt.Errorf("the query computes a row that is too large (at least %d KiB, and there is room for %d): give the workers more memory", bytes>>10, r.LargestRow>>10)
+		}
+	}
+	return bytes, true, nil
+}
+
+// pad makes c.results NULL for n rows, which are all rejected.
+func (r *reading) pad(c *computer, n int) {
+	for i, leaf := range r.leaves {
+		if r.from[i] == op.Computed {
+			c.results.Columns[leaf].AppendNulls(n)
+		}
+	}
 }
 
 // cut returns a copy of some rows of a batch.
