@@ -10,7 +10,12 @@ A launcher's command behind `timeout` got no signal when its job ended.
 
 **Fix.** When a group ends, the command and its descendants that have left it get the same signals, by pidfd.
 
-**Limit.** If the submitter gets SIGKILL or SIGHUP, only the guard is left, and it signals its group alone. The queued command then ends at its own `timeout`. The guard is a shell script, which could find descendants only by their numbers, and those may be a stranger's by then.
-`queued-command-outlives-a-killed-submitter.py` in `test/known` shows it.
+**Second fix.** If the submitter got SIGKILL or SIGHUP, only the guard was left, and it signalled its group alone. That was first left open: the guard is a shell script,
+which knows processes only by their numbers, and those may be a stranger's by then. But a number with its start time is not. The guard is now told the command's pid, walks its descendants in
+`/proc`, and compares the start time before each signal (`internal/lab/launcher/guard.sh`).
 
-**Test.** `TestACommandThatHasLeftItsGroupIsEndedToo` in internal/lab/launcher.
+**Not chosen.** A guard in Go would have pidfds, and would cost a Go process for each worker. A session for each command would take the terminal from it, and no call signals a session.
+
+**Cost.** None while the submitter lives. Without Linux's `/proc` the guard signals only its group, as before.
+
+**Tests.** `TestACommandThatHasLeftItsGroupIsEndedToo` and `TestAGuardEndsSuchACommandIfTheSubmitterIsKilled` in internal/lab/launcher.

@@ -3,6 +3,8 @@ package launcher
 import (
 	"bufio"
 	"context"
+	_ "embed"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -14,16 +16,15 @@ import (
 	"lockstep/internal/proc"
 )
 
-// guardScript ends its process group when its input closes, which happens also if the submitter is killed. SIGTERM
-// comes first, so that the user's command can take its job out of the queue. The sleep is endGrace.
-const guardScript = `trap '' TERM HUP; read -r _; kill -s TERM 0; kill -s CONT 0; sleep 5; kill -s KILL 0`
+//go:embed guard.sh
+var guardScript string
 
 const endGrace = 5 * time.Second
 
 // A group is a command and all that it starts on this machine.
 type group struct {
 	cmd, guard *exec.Cmd
-	hold       io.Closer // the guard's input
+	hold       io.WriteCloser // the guard's input
 	pipes      []io.Closer
 	// drained is closed once no process has the command's output open.
 	drained chan struct{}
@@ -56,7 +57,11 @@ func startGroup(cmd *exec.Cmd, stdout, stderr func(line []byte)) (_ *group, err 
 		reading.Go(func() { eachLine(ours, take) })
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: g.guard.Process.Pid}
-	return g, cmd.Start()
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	fmt.Fprintln(g.hold, cmd.Process.Pid)
+	return g, nil
 }
 
 // eachLine leaves out empty lines, and a last one that a kill has cut short.
@@ -104,6 +109,7 @@ func (g *group) strays() proc.Held {
 func (g *group) end() {
 	strays := g.strays()
 	defer strays.Release()
+	fmt.Fprintln(g.hold) // The guard has no pidfd, so the strays are ours.
 	_ = g.hold.Close()
 	strays.Signal(syscall.SIGTERM)
 	strays.Signal(syscall.SIGCONT)
