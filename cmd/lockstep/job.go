@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -42,6 +43,7 @@ func (j *jobFlags) reporting(action func(*cobra.Command, []string) error) func(*
 		} else if err != nil {
 			return refusal{err}
 		}
+		defer context.AfterFunc(cmd.Context(), func() { reportInterrupt(j.report) })()
 		began := time.Now()
 		err := cmp.Or(check("--events", j.events), check("--profile", j.profile))
 		if err == nil {
@@ -200,6 +202,18 @@ func (j *jobFlags) emptyReport() error {
 	return nil
 }
 
+// reportInterrupt writes a first report, in case the command gets stuck or is killed before its orderly end.
+func reportInterrupt(path string) {
+	writingReport.Lock()
+	defer writingReport.Unlock()
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		r := report.Report{Status: report.Failed, Reason: "the command was interrupted, and has not come to an orderly end", Ranks: []report.Rank{}}
+		r.Doubt()
+		data, _ := json.Marshal(r)                        // It holds only strings and numbers.
+		_ = os.WriteFile(path, append(data, '\n'), 0o666) // The last report says what is wrong.
+	}
+}
+
 // reportRefusal writes --report for a command line that was not understood.
 func reportRefusal(cmd *cobra.Command, why error) {
 	if cmd.Flags().Lookup("report") == nil {
@@ -222,18 +236,19 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	if cmp.Or(checkOutside(cmd, "--report", *path, *out), checkNoInput(lenient, "--report", *path), checkNoProgramsInput(cmd, lenient, "--report", *path)) != nil {
 		return
 	}
-	// If the report's name was left out, this is the next word of the line, such as the program.
-	if start := startOf(*path); start != "" && start[0] != '{' {
-		return
-	}
 	data, _ := json.Marshal(report.Report{Status: report.Refused, Reason: why.Error(), Ranks: []report.Rank{}}) // it holds only strings and numbers
 	writeReport(*path, data)
 }
+
+// writingReport keeps reportInterrupt from writing over the last report.
+var writingReport sync.Mutex
 
 func writeReport(path string, data []byte) {
 	if path == "" {
 		return
 	}
+	writingReport.Lock()
+	defer writingReport.Unlock()
 	if err := os.WriteFile(path, append(data, '\n'), 0o666); err != nil {
 		fmt.Fprintln(os.Stderr, "lockstep: the report is lost:", err)
 	}

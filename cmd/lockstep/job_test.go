@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"lockstep/internal/report"
 	"lockstep/store"
 )
@@ -169,16 +171,21 @@ func TestALabHostWithoutMemoryOrWorkersIsRefused(t *testing.T) {
 	}
 }
 
-func TestGapALineThatIsNotUnderstoodHasNoReportIfItsFileHoldsOtherText(t *testing.T) {
+func TestALineThatIsNotUnderstoodWritesItsReportWhereAValidOneWould(t *testing.T) {
 	defer func(args []string) { os.Args = args }(os.Args)
-	file := t.TempDir() + "/run.json"
-	if err := os.WriteFile(file, []byte("not yet run"), 0o666); err != nil {
-		t.Fatal(err)
-	}
-	os.Args = []string{"lockstep", "run", "--out", "out", "--report", file}
-	reportRefusal(runCommand(), errors.ErrUnsupported)
-	if after, _ := os.ReadFile(file); json.Valid(after) {
-		t.Error("this gap has closed, so take it off the known issues")
+	for _, before := range []string{"not yet run", `{"depth": 3}`} {
+		for _, cmd := range []*cobra.Command{joinCommand(), sqlCommand(), runCommand()} {
+			file := t.TempDir() + "/run.json"
+			if err := os.WriteFile(file, []byte(before), 0o666); err != nil {
+				t.Fatal(err)
+			}
+			os.Args = []string{"lockstep", cmd.Name(), "--out", "out", "--report", file}
+			reportRefusal(cmd, errors.ErrUnsupported)
+			after, _ := os.ReadFile(file)
+			if mayBeInput := cmd.Name() == "run"; mayBeInput && string(after) != before || !mayBeInput && !isWrittenBy("--report", file) {
+				t.Errorf("%s has made %q of %q", cmd.Name(), after, before)
+			}
+		}
 	}
 }
 

@@ -8,4 +8,6 @@
 
 **Test.** `TestALineThatIsNotUnderstoodWritesOnlyOverAnEarlierReport`.
 
-**Cost.** A file with any other contents is left as it was, and the refusal then has no report: `TestGapALineThatIsNotUnderstoodHasNoReportIfItsFileHoldsOtherText`.
+**Second fix.** That rule cost `join` and `sql` their report if its file held other text, though a valid line writes there. `run` has since got a rule for all its lines: it writes only over an earlier report,
+since a program may read any file. That covers this bug, so the look at the first byte is deleted. An invalid line now writes its report just where a valid one would:
+`TestALineThatIsNotUnderstoodWritesItsReportWhereAValidOneWould`. It replaces a test of the gap that wanted `run` to write over other text, which cannot be told from a program.

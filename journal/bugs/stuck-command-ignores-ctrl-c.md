@@ -10,4 +10,7 @@ that is still there 40 s after an interrupt exits as after a second Ctrl-C, with
 
 **Test.** `TestAnInterruptEndsAJobWhoseSiteNoLongerAnswers`, and `TestOneCtrlCEndsACommandThatIsStuckInACall` in test/cli.
 
-**Cost.** A command that ends in the second way may write no report. `status` says where its job stands.
+**Second fix.** A command that ended in that way left `--report` empty. It now writes a first report at the interrupt itself, which says that it has failed and cannot tell whether its job has.
+An orderly end replaces that. The first try wrote it 2 s before the exit, which would have missed a second Ctrl-C and a scheduler's SIGKILL. The test is `TestACommandThatIsStuckInACallLeavesAReport`.
+
+**Cost.** One more write of the report after an interrupt.

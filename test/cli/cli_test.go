@@ -374,6 +374,31 @@ func TestOneCtrlCEndsACommandThatIsStuckInACall(t *testing.T) {
 	}
 }
 
+func TestACommandThatIsStuckInACallLeavesAReport(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if err := syscall.Mkfifo(dir+"/pipe", 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cmd := command.New(t.Context(), command.Binary(t), nil, "sql", "--table", "t="+dir+"/t", "--out", dir+"/out", "--file", dir+"/pipe", "--report", dir+"/report")
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer cmd.Wait()
+	defer cmd.Process.Kill()
+	writer, err := os.OpenFile(dir+"/pipe", os.O_WRONLY, 0) // returns once the command has opened it
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	cmd.Process.Signal(os.Interrupt)
+	for began, report := time.Now(), []byte(nil); !strings.Contains(string(report), `"status":"failed"`); report, _ = os.ReadFile(dir + "/report") {
+		if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
+			t.Fatalf("its report is %q", report)
+		}
+	}
+}
+
 func TestTheCommandIsOneStaticExecutable(t *testing.T) {
 	executable, err := elf.Open(command.Binary(t))
 	if err != nil {
