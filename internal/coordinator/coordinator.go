@@ -391,15 +391,16 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 	return log.Apply(e)
 }
 
-// sinceLastEntry returns the time that a takeover finds to have passed. Some of it must count on
-// the job's clock, or a job whose coordinators keep failing would never time out.
+// sinceLastEntry returns the time that a takeover finds to have passed. The job's clock counts that in which
+// the last coordinator was in charge, and some of the rest, or a job whose coordinators keep failing would never time out.
 func (c Config) sinceLastEntry(log *joblog.History) (counted, uncounted time.Duration) {
 	const usual = reconnectGrace + detector.AckTimeout
 	if c.Began.IsZero() {
 		return usual, 0
 	}
 	passed := max(log.Earlier+time.Since(c.Began)-log.Wall(log.Clock()), 0)
-	return min(passed, usual), max(passed-usual, 0)
+	uncounted = max(min(passed, time.Since(c.Heard))-usual, 0)
+	return passed - uncounted, uncounted
 }
 
 // usageSoFar returns what a job has used before it is resumed. A coordinator that

@@ -55,6 +55,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 	var config Config // of the takeover in this epoch
 	var epoch wire.Epoch
 	var start runStart
+	var heard time.Time
 	for seen := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -76,7 +77,9 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		log.Job = owner.Job
 		var unanswered error
 		if log.Leader != nil {
-			unanswered = leader.call(ctx, log.Job, log.Leader.Address)
+			if unanswered = leader.call(ctx, log.Job, log.Leader.Address); unanswered == nil {
+				heard = time.Now()
+			}
 		}
 		// With the right secret, this is some other process that has got a dead leader's port.
 		if errors.Is(unanswered, identity.ErrOtherSecret) && !bytes.Equal(config.Root, authority.Root()) {
@@ -114,7 +117,8 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		if store.Canonical(config.Out) != store.Canonical(url) {
 			config.Out, config.Run, config.Coordinators = url, rand.Text(), nil
 		}
-		config.Takeover, config.Job, config.Succeeds, config.Began = true, log.Job, len(log.Entries), start.began(config.Began)
+		config.Takeover, config.Job, config.Succeeds = true, log.Job, len(log.Entries)
+		config.Began, config.Heard = start.began(config.Began), heard
 		return config, context.Cause(ctx)
 	}
 }

@@ -509,6 +509,20 @@ func TestAJobThatIsInterruptedOnceItIsPublishedHasSucceeded(t *testing.T) {
 	}
 }
 
+func TestALaterCoordinatorIsToldWhenTheLastWasHeard(t *testing.T) {
+	play(t, func(s *scriptedSite, first *actor) {
+		time.Sleep(time.Second)
+		heard := time.Now()
+		first.say(event.Event{Kind: event.Progress})
+		second := s.next()
+		if got := second.config().Heard; !got.Equal(heard) {
+			t.Errorf("it was told %v, not %v", got, heard)
+		}
+		second.end(report.Succeeded)
+		s.expect(report.Succeeded, "")
+	})
+}
+
 func TestALaterCoordinatorIsToldWhenTheRunBegan(t *testing.T) {
 	play(t, func(s *scriptedSite, first *actor) {
 		began := time.Now()
