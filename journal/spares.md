@@ -45,6 +45,6 @@ Measured on one busy machine, with 200 workers, a tiny table and `--cloud aws`, 
 
 None of these breaks a promise. The first two cost time only: a job never waits for a spare, and a vacant rank gets a launch of its own.
 
-- A launch for a spare is not repeated. If it is lost or throttled, the job has one spare fewer.
+- A launch for a spare was not repeated. [It now is](bugs/lost-launch-of-a-spare.md).
 - A frozen spare looks healthy, since it sends nothing. If it is given a rank, that costs the 3 s in which a frozen holder is found.
 - A resumed job must have as many ranks as before, since they are part of the job. The same `--workers`, or `auto`, gives it those, whatever `--spares` and the platform are.

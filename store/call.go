@@ -125,6 +125,7 @@ type race[T any] struct {
 	stalled       int           // tries, since the last progress
 	keptBefore    int64         // at the last progress
 	longTransfers int
+	silence       silence
 }
 
 // runningTry is one try of a call.
@@ -142,6 +143,7 @@ func (c call[T]) run(ctx context.Context) (value T, err error) {
 	r := &race[T]{call: c, ended: make(chan *runningTry[T]), over: make(chan struct{}), pause: firstPause}
 	defer close(r.over)
 	defer r.forgetFailures()
+	defer r.silence.count(&r.kind.client.contact, 0)
 	defer r.drop(func(reading) bool { return true })
 	r.enter(ctx, 0)
 	for review := time.Tick(reviewInterval); ; {
@@ -292,6 +294,7 @@ func (r *race[T]) isOutOfTime() bool {
 // it: so a hedge that finds the link no faster than its twin did stops using the link.
 func (r *race[T]) review(ctx context.Context) {
 	best := slices.MinFunc(r.tries, func(a, b *runningTry[T]) int { return cmp.Compare(a.read().lag, b.read().lag) }).read()
+	r.silence.review(&r.kind.client.contact, best.bytes)
 	if best.lag < r.kind.threshold(0) && r.drop(func(other reading) bool { return other.bytes < best.bytes }) {
 		r.kind.learn(best.longest) // a silence that it has come through
 	}

@@ -33,12 +33,43 @@ type Contact struct {
 	Failure string `json:"failure,omitempty"`
 	// Unreached says that this error is no reply of a server's, so that the way there may be at fault.
 	Unreached bool `json:"unreached,omitempty"`
+	// Silent says that a call has waited for seconds in which none was answered or moved a byte. It may not have failed yet.
+	Silent bool `json:"silent,omitempty"`
 }
 
 type contact struct {
 	assumed atomic.Bool
 	answers atomic.Int64
 	failing sync.Map // a failure, by its race
+	// moves counts the reviews that found a call to have got on.
+	moves  atomic.Int64
+	silent atomic.Int64 // calls
+}
+
+// silence is one call's view of whether anything comes of its Client's requests.
+type silence struct {
+	bytes, signs int64
+	since        time.Time
+	counted      int64 // in contact.silent
+}
+
+// review is given the bytes that the call has moved.
+func (s *silence) review(c *contact, bytes int64) {
+	if bytes > s.bytes {
+		s.bytes = bytes
+		c.moves.Add(1)
+	}
+	if signs := c.moves.Load() + c.answers.Load(); signs != s.signs || s.since.IsZero() {
+		s.signs, s.since = signs, time.Now()
+		s.count(c, 0)
+	} else if time.Since(s.since) > noticeAfter {
+		s.count(c, 1)
+	}
+}
+
+func (s *silence) count(c *contact, n int64) {
+	c.silent.Add(n - s.counted)
+	s.counted = n
 }
 
 type failure struct {
@@ -51,7 +82,7 @@ type serverError struct{ error }
 
 // Contact returns how the requests fare now.
 func (c *Client) Contact() Contact {
-	now, oldest := Contact{Answers: c.contact.answers.Load()}, time.Now().Add(-noticeAfter)
+	now, oldest := Contact{Answers: c.contact.answers.Load(), Silent: c.contact.silent.Load() > 0}, time.Now().Add(-noticeAfter)
 	for _, value := range c.contact.failing.Range {
 		if f := value.(failure); f.since.Before(oldest) {
 			oldest, now.Failure, now.Unreached = f.since, f.err.Error(), !errors.As(f.err, new(serverError))

@@ -62,6 +62,30 @@ func TestAPatientCallerWaitsAnOutageOutAndTellsOfIt(t *testing.T) {
 	}
 }
 
+func TestSilenceIsToldOfBeforeACallFailsUnlessOthersAreAnswered(t *testing.T) {
+	scripted(t, func(*http.Request) (*http.Response, error) { return errorOf(404, "NoSuchKey") }, func(t *testing.T, b *bucket) {
+		ctx, giveUp := context.WithCancel(t.Context())
+		ended := make(chan error)
+		unanswered := call[any]{kind: b.client.writing, try: func(ctx context.Context, _ *watch) (any, error) { <-ctx.Done(); return nil, ctx.Err() }}
+		go func() { _, err := unanswered.run(ctx); ended <- err }()
+		for _, othersAnswered := range []bool{false, true, false} {
+			for range 5 {
+				if othersAnswered {
+					_, _ = b.Get(ctx, "k")
+				}
+				time.Sleep(noticeAfter / 4)
+			}
+			if c := b.client.Contact(); c.Silent == othersAnswered {
+				t.Errorf("while others are answered: %v, it tells %+v", othersAnswered, c)
+			}
+		}
+		giveUp()
+		if <-ended; b.client.Contact().Silent {
+			t.Error("it is still silent with no call")
+		}
+	})
+}
+
 func TestPatienceIsNotForAStoreThatNeverAnsweredOrIsFull(t *testing.T) {
 	for name, c := range map[string]struct {
 		answeredBefore bool

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/wire"
 )
 
@@ -83,8 +84,12 @@ func (m *Machine) onError(r wire.Rank, reason string) {
 	m.evict(r, "it failed: "+reason)
 }
 
-// Crashed handles the answer to an AskCrash, which is empty unless the worker was at fault.
+// Crashed handles the answer to an AskCrash, which is empty unless the worker was at fault or never came.
 func (m *Machine) Crashed(r wire.Rank, how string) {
+	if how == launch.KilledAtStart {
+		m.killedAt = m.now
+		return
+	}
 	if how == "" || m.phase == over {
 		return
 	}

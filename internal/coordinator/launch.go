@@ -102,7 +102,10 @@ func (m *Machine) launchTestWorker() {
 // QuotaChecked handles the answer to a CheckQuota.
 func (m *Machine) QuotaChecked(r wire.Rank, atQuota bool) {
 	switch {
-	case m.phase == over || m.ranks[r].incarnation != 0:
+	case m.phase == over:
+	case !m.isRank(r):
+		m.refillSpares(atQuota)
+	case m.ranks[r].incarnation != 0:
 	case atQuota || m.isPaused():
 		m.awaitQuota(r)
 	default:
@@ -115,6 +118,9 @@ func (m *Machine) invoke(r wire.Rank) {
 	if s.launches >= resignAfter && m.mayBeCutOff() {
 		m.Resign()
 		return
+	}
+	if r == 0 && s.launches > 0 && !m.hasHadWorker() { // One rank is enough to tell deaths from a firewall.
+		m.do(AskCrash{Worker: wire.Peer{Rank: r, Incarnation: s.ticket}})
 	}
 	s.launches++
 	m.issueLaunch(r)

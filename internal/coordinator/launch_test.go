@@ -257,10 +257,25 @@ func TestAResignationDoesNotShortenTheOutageThatAJobOutlasts(t *testing.T) {
 	}
 }
 
-// This known issue is expected to fail. A replacement would be launched until the timeout.
-func TestGapFourDeathsBeforeTheFirstHelloFailAJob(t *testing.T) {
-	if launches, reason := newEmptyHarness(t, 1).wait(2*time.Minute, false, nil); launches >= briskLaunches || !strings.Contains(reason, "no worker came for 1m") {
-		t.Error("this gap has closed, so take it off the known issues")
+func TestFirstWorkersThatAreKnownToBeKilledDoNotUseUpTheWaitForTheFirst(t *testing.T) {
+	s := launchHarness(t, 1, 0)
+	for asked := 0; asked < 10; s.pass(TickInterval, nil, nil) {
+		for ; len(s.Actions) > 0; s.Actions = s.Actions[1:] {
+			switch a := s.Actions[0].(type) {
+			case CheckQuota:
+				s.QuotaChecked(a.Rank, false)
+			case Launch:
+				s.Launched(a.Rank, nil)
+			case AskCrash:
+				asked++
+				s.Crashed(a.Worker.Rank, launch.KilledAtStart)
+			case End:
+				t.Fatalf("after %d deaths: %s", asked, a.Failure.Reason)
+			}
+		}
+	}
+	if _, reason := s.wait(rosterTimeout+time.Second, false, nil); !strings.Contains(reason, "no worker came for 1m") {
+		t.Errorf("once they live and do not come, it ends for %q", reason)
 	}
 }
 

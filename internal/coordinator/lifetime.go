@@ -81,6 +81,39 @@ func (m *Machine) neverConnected(r wire.Rank) bool {
 	return !h.Registered || needsRoutes && !m.ranks[r].hadRoutes && h.Routes.Missing > 0 && h.Routes.Arrived == 0
 }
 
+// An outage is a time in which a rank could not work, because it lacked the store or kept losing its workers.
+type outage struct{ from, to time.Duration }
+
+// noteOutage adds this moment to a rank's last outage, unless it has worked for some time since, or for a third of a life.
+func (m *Machine) noteOutage(s *rankState, respite time.Duration) {
+	if s.outage.to == 0 || m.now-s.outage.to > min(respite, m.config.Lifetime/3) {
+		s.outage.from = m.now
+	}
+	s.outage.to = m.now
+}
+
+func (m *Machine) noteOutages() {
+	for r := range m.ranks {
+		if s := &m.ranks[r]; s.heartbeat.Store.Failure != "" || s.heartbeat.Store.Silent || s.incarnation == 0 && (s.diedYoung || s.launches > 1) {
+			m.noteOutage(s, arrivalGrace)
+		}
+	}
+}
+
+// wasHeldUp reports whether outages have taken so much of the life of a rank's worker: its own, or those of ranks that the round needs.
+func (m *Machine) wasHeldUp(r wire.Rank, by time.Duration) bool {
+	wasOut := func(s *rankState) bool {
+		return s.outage.to > 0 && s.outage.to-max(s.outage.from, m.ranks[r].arrivedAt) >= by
+	}
+	sound := 0
+	for i := range m.ranks {
+		if !wasOut(&m.ranks[i]) {
+			sound++
+		}
+	}
+	return wasOut(&m.ranks[r]) || sound < m.needed()
+}
+
 func (m *Machine) replanIfTooLong() {
 	// A round that waits for the quota would be no shorter if it were smaller.
 	if m.phase != running || m.throttled() > 0 && !m.hasEnough() {
@@ -88,10 +121,12 @@ func (m *Machine) replanIfTooLong() {
 	}
 	for r := range wire.Rank(len(m.ranks)) {
 		switch {
-		case !m.outlasted(r), m.neverConnected(r):
+		case !m.outlasted(r), m.neverConnected(r), m.wasHeldUp(r, m.ranks[r].life()/3):
 			continue
 		case m.log.Replans() < maxReplans:
 			m.replan(m.log.Plan, tooLong)
+		case m.wasHeldUp(r, 0): // Only a life without a fault proves that the round cannot fit.
+			continue
 		default:
 			m.fail(fmt.Sprintf("round %d outlasted its workers %d times, as they live for only %v: give them a longer lifetime, "+
 				"or use more workers%s (%s)", m.log.Attempt.Round, maxReplans+1, m.config.Lifetime, m.toResize(), m.waitingFor()))

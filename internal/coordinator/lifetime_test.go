@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
+	"lockstep/store"
 )
 
 func TestWorkersOfDifferentAgesComeIntoStepWhenAnEndOfLifeRedoesTheRound(t *testing.T) {
@@ -90,5 +93,75 @@ func TestAWorkerThatHadItsRoutesUntilAPeerExpiredShowsThatTheRoundIsTooLong(t *t
 	}
 	if s.replanIfTooLong(); s.replanning != tooLong {
 		t.Errorf("the reason to plan again is %q", s.replanning)
+	}
+}
+
+const shortLife = 10 * time.Second
+
+func withShortLives(t *testing.T, ranks int) harness {
+	s := newEmptyHarness(t, ranks)
+	s.config.Lifetime = shortLife
+	return s
+}
+
+// liveOn lets time go by in which no worker finishes, and each is replaced at once. Those of rank 1 are killed at some age, unless that is zero.
+func (s harness) liveOn(d time.Duration, contact func(wire.Rank) store.Contact, killedAt time.Duration) {
+	for end := s.now + d; s.now < end && s.phase != over; s.pass(TickInterval, nil, nil) {
+		s.Actions = nil
+		if s.phase == writing {
+			s.Planned(s.log.Plan)
+			s.Appended(s.Actions[len(s.Actions)-1].(Append).Entry)
+		}
+		for r := range wire.Rank(len(s.ranks)) {
+			switch h := &s.ranks[r]; {
+			case h.incarnation == 0:
+				s.arrive(Conn(s.now)+Conn(r)+1, r)
+			case s.now >= h.deadline || h.leaving || r == 1 && killedAt > 0 && s.now >= h.arrivedAt+killedAt:
+				s.Closed(h.conn, true)
+			default:
+				s.Message(h.conn, control.Up{Heartbeat: &control.Heartbeat{Registered: true, Store: contact(r)}})
+			}
+		}
+		if s.now%time.Second == 0 {
+			s.StorePolled(true, store.Contact{})
+		}
+	}
+}
+
+func TestOnlyLivesInWhichTheRoundCouldRunShowThatItIsTooLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		least, replans int
+		cutOff         wire.Rank // how many
+		killedAt       time.Duration
+		fails          bool
+	}{
+		"no fault":                           {replans: maxReplans, fails: true},
+		"all lack the store":                 {cutOff: 3},
+		"one lacks the store":                {cutOff: 1},
+		"one keeps dying":                    {killedAt: shortLife / 10},
+		"one dies now and then":              {killedAt: shortLife * 3 / 4, replans: maxReplans},
+		"one that is not needed keeps dying": {killedAt: shortLife / 10, least: 1, replans: maxReplans, fails: true},
+	} {
+		s := withShortLives(t, 3)
+		s.log.Plan.Least = c.least
+		s.liveOn(10*shortLife, func(r wire.Rank) store.Contact {
+			if r < c.cutOff {
+				return unheard(0)
+			}
+			return idle(0)
+		}, c.killedAt)
+		if s.log.Replans() != c.replans || (s.phase == over) != c.fails || c.fails && !strings.Contains(s.ending(), "outlasted its workers") {
+			t.Errorf("%s: it was planned again %d times, and ends with %q", name, s.log.Replans(), s.ending())
+		}
+	}
+}
+
+func TestASilentStoreExcusesALifeOnlyIfThatLasts(t *testing.T) {
+	for silence, replans := range map[time.Duration]int{time.Second: 1, 10 * time.Second: 0} {
+		s := newEmptyHarness(t, 2)
+		s.liveOn(s.config.Lifetime+time.Second, func(wire.Rank) store.Contact { return store.Contact{Silent: s.now%(10*time.Second) < silence} }, 0)
+		if s.log.Replans() != replans {
+			t.Errorf("with %v of silence in ten, it was planned again %d times", silence, s.log.Replans())
+		}
 	}
 }

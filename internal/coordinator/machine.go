@@ -112,6 +112,7 @@ type Machine struct {
 	// spares wait for a rank, in the order of their arrival.
 	spares        []holder
 	spareLaunches int
+	sparesDue     time.Duration // when all that were launched should have come
 	// waiting are the new workers whose ranks are not free yet.
 	waiting []waitingHello
 	// appending is set while an entry is being written, and queued is a Save or a Redo that must follow it.
@@ -164,6 +165,7 @@ type Machine struct {
 	probing  bool // for Down.Probe
 	tickedAt time.Duration
 	wokeAt   time.Duration // zero unless the process has been paused
+	killedAt time.Duration // when the platform last said that a worker was killed as it started
 	meter    meter
 	yielder  yielder
 	store    storeWatch

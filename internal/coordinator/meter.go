@@ -44,7 +44,7 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 	if s.uncounted {
 		s.uncounted, m.meter.living = false, m.meter.living.Beyond(m.charged(heartbeat.Usage))
 	}
-	m.onContact(s, heartbeat.Store)
+	m.onContact(s, heartbeat)
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
 	s.hadRoutes = s.hadRoutes || heartbeat.Meshed || heartbeat.Registered && heartbeat.Routes.Missing == 0
 	if attempt == m.log.Attempt {

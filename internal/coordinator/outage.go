@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -28,6 +30,8 @@ type storeWatch struct {
 	cutOffFor int
 	// workerAnswered says that one did since the last poll, and workersReach that one ever has.
 	workerAnswered, workersReach bool
+	// unmountedAt is when a worker first said that its machine lacks the output's directory.
+	unmountedAt time.Duration
 }
 
 // isRefused reports whether the store keeps failing a worker's request, as it would any other worker's.
@@ -35,11 +39,21 @@ func (h *holder) isRefused() bool {
 	return h.heartbeat.Store.Failure != "" && !h.heartbeat.Store.Unreached
 }
 
-// onContact is given what a heartbeat says of the store, before that replaces the last.
-func (m *Machine) onContact(s *rankState, now store.Contact) {
-	if now.Answers != s.heartbeat.Store.Answers {
+// onContact is given a heartbeat, before that replaces the last.
+func (m *Machine) onContact(s *rankState, now *control.Heartbeat) {
+	if now.Store.Answers != s.heartbeat.Store.Answers {
 		s.cutOffFor, m.store.workerAnswered, m.store.workersReach = 0, true, true
 	}
+	m.store.workersReach = m.store.workersReach || now.HasMount
+}
+
+// onUnmounted replaces a worker whose machine lacks the output's directory, unless no machine seems to have it.
+func (m *Machine) onUnmounted(r wire.Rank, reason string) {
+	w := &m.store
+	if w.unmountedAt = cmp.Or(w.unmountedAt, m.now); !w.workersReach && m.now-w.unmountedAt > rosterTimeout {
+		m.fail("no worker has the output: " + reason + ": mount it on the workers' machines, or write to S3")
+	}
+	m.evict(r, reason)
 }
 
 // StorePolled handles the result of the read that a coordinator makes once a second. It is also told how its other requests fare.

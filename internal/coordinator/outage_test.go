@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
@@ -74,5 +75,29 @@ func TestFirstWorkersThatWaitForTheLogAreNotTakenForOnesThatCannotCome(t *testin
 		if _, reason := s.wait(10*time.Second, false, nil); reason != "" {
 			t.Fatal(reason)
 		}
+	}
+}
+
+func TestWorkersWithoutTheMountEndAJobOnlyIfNoneHasItForAMinute(t *testing.T) {
+	for _, otherHasIt := range []bool{true, false} {
+		s := newHarness(t, 2)
+		s.ranks[0].deadline = time.Hour
+		for c := Conn(2); s.now < 2*time.Minute && s.phase != over; c++ {
+			s.passAs(control.Heartbeat{Registered: true, HasMount: otherHasIt}, time.Second, []Conn{1, c}, nil)
+			s.Message(c, control.Up{Failure: &control.Failure{Recovery: control.Move, Reason: "node7 lacks it"}})
+			s.pass(arrivalGrace, []Conn{1}, nil)
+			s.arrive(c+1, 1)
+		}
+		if s.now < time.Minute || (s.phase == over) == otherHasIt || !otherHasIt && !strings.Contains(s.ending(), "node7") {
+			t.Errorf("another has it: %v; after %v it ends with %q", otherHasIt, s.now, s.ending())
+		}
+	}
+}
+
+func TestShortLivedWorkersThatNeverReachTheStoreEndTheJobInAMinuteToo(t *testing.T) {
+	s := withShortLives(t, 3)
+	s.liveOn(2*time.Minute, func(wire.Rank) store.Contact { return neverHeard(0) }, 0)
+	if !strings.Contains(s.ending(), "no worker has reached the store") {
+		t.Errorf("after %v it ends with %q", s.now, s.ending())
 	}
 }

@@ -42,6 +42,11 @@ type rankState struct {
 
 	deaths    int // since the job's last progress
 	lastDeath string
+	// diedYoung says that its last worker was lost before its deadline.
+	diedYoung bool
+	outage    outage // the last
+	// cutOffFor counts the coordinator's polls that the store has answered while its workers, which may not live that long, did not reach it.
+	cutOffFor int
 	// patience is zero until the rank has lost a worker for being slow.
 	patience time.Duration
 	// lostWorker says that the rank has lost one in this attempt.
@@ -75,9 +80,6 @@ type holder struct {
 	// silent says that it had missed a heartbeat at the last tick.
 	silent bool
 	lag    lag
-
-	// cutOffFor counts the coordinator's polls that the store has answered while this worker did not reach it.
-	cutOffFor int
 
 	// These are the last Down.Unfinished, Down.AllRested and Down.Missing that it was sent.
 	toldUnfinished int
@@ -420,6 +422,10 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 		m.do(AskCrash{worker, reason == hungUp})
 		m.noteIncident(report.Death, r, reason)
 		s.absent, s.deaths, s.lastDeath, m.hadDeath = true, s.deaths+1, reason, true
+	}
+	if s.diedYoung = !planned && !aged; s.diedYoung {
+		s.cutOffFor = 0
+		m.noteOutage(s, never) // What it did since the last death is lost too.
 	}
 	redoes := m.phase == running && m.lossCostsRound()
 	// Workers of different ages would each end an attempt in turn, and none would show that the round is too long.

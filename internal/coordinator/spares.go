@@ -14,7 +14,7 @@ import (
 // any other that is. If none is, it waits as a spare, for the next holder to go.
 //
 // So a vacant rank always has a launch of its own on the way, and only those launches
-// are watched and repeated. A launch for a spare that brings no worker is forgotten.
+// are watched one by one. Spares are counted now and then, and those that lack are launched again.
 //
 // A spare has no rank, incarnation or certificate, and sends nothing. It ends with
 // its connection, so no other coordinator has to know of it.
@@ -32,7 +32,7 @@ func (m *Machine) launchSpares() {
 // launchSpare names a rank beyond the job's last, and another each time, since lab hosts are chosen by rank.
 func (m *Machine) launchSpare() {
 	r := wire.Rank(len(m.ranks) + m.spareLaunches%m.config.Spares)
-	m.spareLaunches++
+	m.spareLaunches, m.sparesDue = m.spareLaunches+1, m.now+longestGrace
 	m.record(event.Event{Kind: event.Launched, Rank: event.NoRank})
 	m.do(Launch{Rank: r, Incarnation: m.issueTicket()})
 }
@@ -90,12 +90,33 @@ func (m *Machine) loseSpare(c Conn) {
 	m.dismissSpares("its connection was lost", func(spare holder) bool { return spare.conn == c })
 }
 
-// tendSpares keeps the spares young enough to be of use, and tells them that the coordinator is alive.
+// tendSpares keeps the spares complete and young enough to be of use, and tells them that the coordinator is alive.
 func (m *Machine) tendSpares() {
 	m.dismissSpares(tooOld, m.pastHalfLife)
+	if m.now >= m.sparesDue && m.lacksOnlySpares() {
+		m.sparesDue = never
+		m.do(CheckQuota{wire.Rank(len(m.ranks))})
+	}
 	for i := range m.spares {
 		if spare := &m.spares[i]; m.now-spare.sentAt >= control.HeartbeatInterval {
 			m.sendTo(spare, control.Down{})
+		}
+	}
+}
+
+// lacksOnlySpares reports whether one is wanted, and would not take a rank's place in the quota.
+func (m *Machine) lacksOnlySpares() bool {
+	return len(m.spares) < m.config.Spares && m.held == len(m.ranks)
+}
+
+// refillSpares is QuotaChecked for the spares.
+func (m *Machine) refillSpares(atQuota bool) {
+	if m.sparesDue != never { // One has been launched since the question.
+		return
+	}
+	if m.sparesDue = m.now + longestGrace; !atQuota && m.lacksOnlySpares() {
+		for range m.config.Spares - len(m.spares) {
+			m.launchSpare()
 		}
 	}
 }

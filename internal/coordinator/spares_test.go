@@ -110,6 +110,25 @@ func TestAJobDoesNotWaitForASpare(t *testing.T) {
 	}
 }
 
+func TestASparesLostLaunchIsRepeatedOnceTheQuotaHasRoom(t *testing.T) {
+	for _, answer := range []error{nil, launch.ErrThrottled, fmt.Errorf("refused")} {
+		s := launchHarness(t, 1, 2)
+		s.config.Lifetime = time.Hour
+		s.show(1, firstHolder(0))
+		s.show(2, firstHolder(1))
+		s.Actions = nil
+		s.Launched(2, answer)
+		full, _ := s.wait(time.Minute+longestGrace/2, true, answer)
+		if launches, reason := s.wait(longestGrace, false, nil); full != 0 || launches != 1 || reason != "" {
+			t.Fatalf("after %v: %d launches at the quota and %d below it, ended for %q", answer, full, launches, reason)
+		}
+		s.show(3, wire.Peer{Rank: 1, Incarnation: wire.NewIncarnation(1, s.issued)})
+		if launches, _ := s.wait(time.Minute, false, nil); launches != 0 || len(s.spares) != 2 {
+			t.Errorf("after %v: %d more launches, with %d spares", answer, launches, len(s.spares))
+		}
+	}
+}
+
 func TestASpareThatHasVanishedGetsNoRank(t *testing.T) {
 	s := withSpare(t)
 	s.Probed(3, time.Hour, spareAckTimeout+1)

@@ -22,7 +22,7 @@ const (
 	// After that, no launch is repeated while more of the first workers keep arriving.
 	firstArrivalGrace = 10 * time.Second
 	// rosterTimeout is how long a command waits for its first worker. If none comes, none is likely to: they cannot
-	// reach the coordinator. Once one has come, those that do not are taken to have died.
+	// reach the coordinator. It begins anew if one is known to have been killed. Once one has come, those that do not are taken to have died.
 	rosterTimeout = time.Minute
 	// slowEntry is how long an entry of the log may take before the store is blamed for a round that times out.
 	slowEntry = 5 * time.Second
@@ -68,11 +68,12 @@ func (m *Machine) Tick() {
 	if m.phase == over || m.enforceLimits() || m.enforceDeadline() {
 		return
 	}
-	if !m.hasHadWorker() && m.now-max(m.arrivedAt, m.wokeAt, m.yielder.throttledAt) > rosterTimeout {
+	if !m.hasHadWorker() && m.now-max(m.arrivedAt, m.wokeAt, m.killedAt, m.yielder.throttledAt) > rosterTimeout {
 		m.noWorker(m.whyRosterIsShort())
 		return
 	}
 	m.tendSpares()
+	m.noteOutages()
 	m.replanIfTooLong()
 	m.replaceFailed()
 	m.replaceSlow(m.now - m.tickedAt)

@@ -3,10 +3,13 @@
 package lab
 
 import (
+	"encoding/json"
 	"fmt"
 	"syscall"
 	"time"
 
+	"lockstep/internal/platform/launch"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
 )
@@ -30,7 +33,31 @@ func (sv *supervisor) Crash(job string, worker wire.Incarnation) (crash string, 
 			}
 		}
 	}
+	for key := range sv.sandboxes.Range {
+		if s := key.(*sandbox); s.wasKilledAtStart(job, worker) {
+			sv.sandboxes.Delete(s) // The ticket's next worker may fare otherwise.
+			return launch.KilledAtStart, true
+		}
+	}
 	return "", false
+}
+
+// wasKilledAtStart reports whether s had a ticket, and was killed before it had said anything, though not for the platform's limits.
+func (s *sandbox) wasKilledAtStart(job string, ticket wire.Incarnation) bool {
+	select {
+	case <-s.gone:
+	default:
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var had control.Ticket
+	return s.last.Kind == "" && s.wasKilled() && !s.overMemory.Load() && !s.expired.Load() &&
+		json.Unmarshal(s.invocation.Payload, &had) == nil && had.Incarnation == ticket && had.Job.String() == job
+}
+
+func (s *sandbox) wasKilled() bool {
+	return s.status.Signal() == syscall.SIGKILL || s.status.Signal() == syscall.SIGTERM
 }
 
 func (s *sandbox) holds(job string, worker wire.Incarnation) bool {
@@ -43,13 +70,13 @@ func (s *sandbox) holds(job string, worker wire.Incarnation) bool {
 func (s *sandbox) crash(memory int64) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch signal := s.status.Signal(); {
+	switch {
 	case s.overMemory.Load():
 		return fmt.Sprintf("was killed for using more than its %d MiB of memory: raise --memory", memory>>20)
-	case s.last.Kind == event.Left, signal == syscall.SIGKILL, signal == syscall.SIGTERM: // It had a reason, or somebody else has ended it.
+	case s.last.Kind == event.Left, s.wasKilled(): // It had a reason, or somebody else has ended it.
 		return ""
 	case s.status.Signaled():
-		return fmt.Sprintf("crashed (%v): see what it printed", signal)
+		return fmt.Sprintf("crashed (%v): see what it printed", s.status.Signal())
 	}
 	return fmt.Sprintf("crashed with exit status %d: see what it printed", s.status.ExitStatus())
 }

@@ -47,8 +47,8 @@ type sandbox struct {
 	runtime *function.Runtime
 	gone    chan struct{} // closed once the process is reaped
 	expiry  *time.Timer   // while it is in the warm pool
-	// overMemory says that it was killed for that.
-	overMemory atomic.Bool
+	// These say that it was killed for its memory, or for its age.
+	overMemory, expired atomic.Bool
 }
 
 // newSandbox starts a process that is to get call.
@@ -126,6 +126,7 @@ func (sv *supervisor) deliver(s *sandbox, call function.Invocation) bool {
 	case <-s.gone:
 	case <-time.After(sv.config.Lifetime):
 		if s.markKilled() {
+			s.expired.Store(true)
 			sv.record(pastLifetime, s.process, nil)
 		}
 	}

@@ -31,7 +31,7 @@ func (w *worker) heartbeat() {
 		w.reportFailure(status.Attempt, status.Failed)
 	}
 	heartbeat := &control.Heartbeat{
-		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Store: w.meter.stores.Contact(), Waiting: status.Waiting,
+		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Store: w.meter.stores.Contact(), HasMount: w.hasMount.Load(), Waiting: status.Waiting,
 	}
 	if m := w.mesh.Load(); m != nil {
 		s, u := m.Stats(), &heartbeat.Usage

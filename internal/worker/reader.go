@@ -20,7 +20,7 @@ func (w *worker) readBack(ctx context.Context) error {
 		return cmp.Or(err, error(errNothingToRead))
 	}
 	w.prepare(welcome.Settings)
-	out, err := store.Open(ctx, welcome.Settings.Out)
+	out, err := w.openOut(ctx, welcome.Settings.Out, func(error) { cancel() })
 	if err != nil {
 		return err
 	}

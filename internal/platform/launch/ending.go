@@ -16,6 +16,9 @@ const CrashPath = "/lockstep/crashes/"
 // kills a process before its deadline only for its memory, and a machine that it loses closes no connection.
 const endedOnLambda = "was killed for its memory, or crashed: see the function's logs, and give it more memory"
 
+// KilledAtStart is a lab host's answer for a ticket whose last worker somebody killed before it had a rank. That is no crash.
+const KilledAtStart = "was killed as it started"
+
 // Crash says what a lost worker did to end its own process, or nothing if it is not known to be at fault.
 // If hungUp is set, its kernel has closed its connection before its deadline.
 func (l *Launcher) Crash(ctx context.Context, job wire.Job, worker wire.Peer, hungUp bool) string {

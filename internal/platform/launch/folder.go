@@ -34,12 +34,14 @@ func (h *hosts) askForFolder(ctx context.Context) func(*lambda.Options) {
 	}
 }
 
-// LacksFolder reports whether a launch names a folder that is missing or read-only on this machine.
+// LacksFolder reports whether a launch names a folder that this machine Lacks.
 func LacksFolder(r *http.Request) bool {
 	folder, _ := url.PathUnescape(r.Header.Get(folderHeader))
-	if folder == "" {
-		return false
-	}
+	return folder != "" && Lacks(folder)
+}
+
+// Lacks reports whether a folder is missing or read-only on this machine.
+func Lacks(folder string) bool {
 	err := unix.Access(folder, unix.W_OK)
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.EROFS) || errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOTCONN)
 }
