@@ -10,7 +10,8 @@ import (
 )
 
 // Serve answers the ranks' calls until the round is saved or given up, also after the step has
-// returned. A step calls it at most once. Requests that come before that wait.
+// returned. A step calls it at most once. Requests that come before that wait. A handler that saves, reports
+// or writes a file after its rank's step has returned fails the job, so such a step should end with [Round.Barrier].
 //
 // Each request has a goroutine of its own, in which h may block. It must return once its context ends, as it
 // does when the caller gives up. The request is h's to keep, and the reply must not be changed afterwards.

@@ -156,10 +156,10 @@ type Plan struct {
 	MaxRows int64         `json:"max_rows,omitempty"`
 	Memory  int64         `json:"memory,omitempty"`
 	Notes   report.Notes  `json:"notes,omitempty"`
-	// Exchange is the job's when the plan was made.
+	// Exchange is the job's when the plan was made, if the plan goes by it.
 	Exchange string `json:"exchange,omitempty"`
-	// Constant is stored only in the first entry. A History gives it to every later plan.
-	Constant []byte `json:"constant,omitempty"`
+	// Constant is stored only with a job's first plan, which may be made twice. A History gives it to each later plan, which has nil.
+	Constant []byte `json:"constant,omitzero"`
 	// ReplaceSlow has a worker replaced if it holds the others up.
 	// Off by default: see lockstep.Plan.ReplaceSlow.
 	ReplaceSlow bool `json:"replace_slow,omitempty"`

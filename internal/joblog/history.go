@@ -200,7 +200,7 @@ func (h *History) Replans() (n int) {
 func (h *History) Apply(e Entry) error {
 	first := len(h.Entries) == 0
 	running := !first && !h.Committed()
-	if !first && e.Next != nil && h.Plan.Constant != nil {
+	if !first && e.Next != nil && e.Next.Constant == nil && h.Plan.Constant != nil {
 		e.Next = new(*e.Next)
 		e.Next.Constant = h.Plan.Constant
 	}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -46,13 +47,20 @@ func (r *Round) ServeConfined(h exchange.Handler) {
 			}
 			return exchange.CheckSize("reply", reply)
 		}, func(result error) {
-			if err = result; err != nil && ctx.Err() == nil && r.ctx.Err() == nil { // The round's context ends a moment before the handler's.
-				r.requests.failed.CompareAndSwap(nil, new(err))
-				r.cancel()
+			if err = result; err != nil && ctx.Err() == nil {
+				r.failOutsideStep(err)
 			}
 		})
-		return reply, err
+		return reply, cmp.Or(err, r.ctx.Err()) // A reply could let a round be saved that has failed here.
 	})
+}
+
+// failOutsideStep ends the round with an error of a handler or a goroutine, unless it has ended already.
+func (r *Round) failOutsideStep(err error) {
+	if r.ctx.Err() == nil { // The round's context ends a moment before a handler's.
+		r.requests.failed.CompareAndSwap(nil, &err)
+		r.cancel()
+	}
 }
 
 // Call returns a rank's reply to a request.

@@ -1,0 +1,79 @@
+package api_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"lockstep"
+	"lockstep/locksteptest"
+)
+
+// Ranks 0 to 2 have finished when rank 3 calls.
+func TestAHandlersResultAfterItsStepFailsTheJob(t *testing.T) {
+	for cause, produce := range map[string]func(context.Context, *lockstep.Round){
+		"saved state":     func(_ context.Context, r *lockstep.Round) { r.Save("count", []byte("1")) },
+		"made its report": func(_ context.Context, r *lockstep.Round) { r.Report([]byte("1")) },
+		"wrote a file": func(ctx context.Context, r *lockstep.Round) {
+			if f, err := r.Output(ctx, ".txt"); err == nil {
+				_ = f.Commit(1)
+			}
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			_, err := locksteptest.Run(t, calling(1, func(ctx context.Context, r *lockstep.Round) error {
+				r.Serve(func(ctx context.Context, _ lockstep.Rank, _ []byte) ([]byte, error) {
+					produce(ctx, r)
+					return nil, nil
+				})
+				if r.Rank() < 3 {
+					return nil
+				}
+				if err := await(ctx, func() bool { return r.Unfinished() == 1 }); err != nil {
+					return err
+				}
+				_, err := r.Call(ctx, 0, nil)
+				return err
+			}), locksteptest.Options{Ranks: 4}).Wait()
+			if err == nil || !strings.Contains(err.Error(), "rank 0 "+cause+" after its step had returned") {
+				t.Errorf("the job ended with %v", err)
+			}
+		})
+	}
+}
+
+func TestAWorkerThatBeganAtAMilestoneKeepsNoCache(t *testing.T) {
+	var platform lockstep.InProcess
+	resumed := make(chan struct{}, 1)
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		total := lockstep.Cached[int](r)
+		if r.Number() == 2 {
+			if *total != 0 {
+				t.Errorf("round 2 is given a total of %d, which lacks what came before the milestone", *total)
+			}
+			return nil
+		}
+		*total = 1
+		if _, ok, err := r.Resume(ctx, "added"); ok || err != nil {
+			resumed <- struct{}{}
+			return err
+		}
+		*total += 10
+		r.Milestone("added", nil)
+		if err := r.AwaitSaves(); err != nil {
+			return err
+		}
+		r.Post(nil) // Its heartbeat names the milestone, and the question follows that.
+		if _, _, err := r.About(ctx, 0); err != nil {
+			return err
+		}
+		platform.Kill(0)
+		return ctx.Err()
+	}
+	_, err := lockstep.Run(t.Context(), lockstep.Job{Program: calling(2, step), Out: t.TempDir(), Workers: 1, Platform: &platform, RoundTimeout: 40 * time.Second})
+	if err != nil || len(resumed) != 1 {
+		t.Fatalf("%d workers began at the milestone: %v", len(resumed), err)
+	}
+}
