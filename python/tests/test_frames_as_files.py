@@ -216,25 +216,25 @@ def test_a_uuid_is_a_key_against_text_as_in_duckdb(how):
         got = duckdb.read_parquet(lockstep.join(a, b, on="id", how=how, out=out, **SMALL).files())
         want = duckdb.sql(f"FROM a {how} JOIN b USING (id)")
         assert got.order("ALL").fetchall() == want.order("ALL").fetchall()
+        lockstep.verify(a, b, on="id", how=how, out=out)
 
 
-def test_verify_refuses_a_key_of_uuids_and_text():
-    ids = duckdb.sql(IDS)
-    texts = ids.select("id::VARCHAR AS id")
+@pytest.mark.parametrize("plan", ["lookup", "shuffle"])
+@pytest.mark.parametrize("uuids", [4, 400], ids=["fewer", "more"])
+def test_a_full_join_of_uuids_and_text_gives_uuids_and_is_verified(uuids, plan):
+    ids = duckdb.sql(f"SELECT k, md5(nullif(k, 0)::VARCHAR)::UUID AS id FROM range({uuids}) r(k)")
+    texts = duckdb.sql("""
+        SELECT unnest([x, upper(x::UUID::VARCHAR), '{' || x || '}', '-' || x]) AS id, j
+        FROM (SELECT j, md5(nullif(j, 0)::VARCHAR) AS x FROM range(-1, 3) r(j))""")
     for out, (a, b) in {"one": (ids, texts), "other": (texts, ids)}.items():
-        lockstep.join(a, b, on="id", out=out, **SMALL)
-        with pytest.raises(lockstep.Refused, match="text to UUID"):
-            lockstep.verify(a, b, on="id", out=out)
-
-
-@pytest.mark.xfail(strict=True, raises=lockstep.Refused, reason="docs/known-issues.md")
-@pytest.mark.parametrize("how", ["inner", "full"])
-def test_gap_for_verify_and_full_joins_of_uuids_and_text(how):
-    ids = duckdb.sql(IDS)
-    texts = ids.select("id::VARCHAR AS id")
-    lockstep.join(ids, texts, on="id", how=how, out="out", **SMALL)
-    if how == "inner":
-        lockstep.verify(ids, texts, on="id", out="out")
+        got = duckdb.read_parquet(lockstep.join(a, b, on="id", how="full", plan=plan, out=out, **SMALL).files())
+        cast = "SELECT * REPLACE (id::UUID AS id)"
+        want = duckdb.sql(f"FROM ({cast} FROM a) FULL JOIN ({cast} FROM b) USING (id)")
+        assert got.order("ALL").fetchall() == want.order("ALL").fetchall()
+        lockstep.verify(a, b, on="id", how="full", out=out)
+    for j in -1, 1:  # without a partner, and with one
+        with pytest.raises(lockstep.Wrong):
+            lockstep.verify(ids, texts.select(f"if(j = {j}, md5('x'), id) AS id, j"), on="id", how="full", out="one")
 
 
 def test_a_uuid_fits_a_table_s_string():

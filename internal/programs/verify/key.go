@@ -2,6 +2,7 @@ package verify
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"math/big"
@@ -30,6 +31,8 @@ type keyColumn struct {
 	salts    [3]uint64 // for the halves of a fingerprint, and for the key as a column of the output
 	// isUsing is false for LEFT=RIGHT. isCoalesced is set if the output takes the column from either side.
 	isUsing, isCoalesced bool
+	// spellsUUIDs says that it is text, and that the other table's column has UUIDs.
+	spellsUUIDs bool
 }
 
 // keyNames returns a key's name in both tables.
@@ -82,12 +85,13 @@ func matchKeys(on []string, left, right *table, salt uint64) (keys [2][]keyColum
 		if l.Family == "" || r.Family == "" || l.Family != r.Family && !l.isNull() && !r.isNull() || !l.meansAs(r) {
 			return keys, fmt.Errorf("key %q is %s on the left and %s on the right, which cannot be compared", name, l.withMeaning(), r.withMeaning())
 		}
-		if l.Logical == "UUID" && castsToUUID[r.Logical] || castsToUUID[l.Logical] && r.Logical == "UUID" {
-			return keys, fmt.Errorf("key %q needs a cast from text to UUID; %s", name, aboutKeys)
-		}
 		salts := [3]uint64{mix(salt, uint64(3*i)), mix(salt, uint64(3*i+1)), mix(salt, uint64(3*i+2))}
+		types := [2]string{l.Logical, r.Logical}
 		for side, at := range positions {
-			keys[side] = append(keys[side], keyColumn{position: at, scale: max(l.widest().Scale, r.widest().Scale), salts: salts, isUsing: isUsing})
+			keys[side] = append(keys[side], keyColumn{
+				position: at, scale: max(l.widest().Scale, r.widest().Scale), salts: salts, isUsing: isUsing,
+				spellsUUIDs: castsToUUID[types[side]] && types[1-side] == "UUID",
+			})
 		}
 	}
 	return keys, nil
@@ -121,6 +125,9 @@ func withKey(hash, keySum uint64) uint64 {
 
 // hasher returns a hashFunc that depends on what values mean, and not on how t stores them.
 func (k keyColumn) hasher(t valueType, salt uint64) hashFunc {
+	if k.spellsUUIDs {
+		return spelledUUIDs(salt)
+	}
 	if t.Family == familyBytes {
 		return contents(salt)
 	}
@@ -142,6 +149,24 @@ func (k keyColumn) hasher(t valueType, salt uint64) hashFunc {
 		for i, s := range v.spans {
 			setLarge(&n, t, v.data[s.from:s.to])
 			hashes[i] = hashNumber(n.Mul(&n, factor), salt)
+		}
+	}
+}
+
+// spelledUUIDs hashes text as contents does the UUID that it spells: 32 digits, with hyphens anywhere, perhaps in braces.
+// Any other text equals no UUID.
+func spelledUUIDs(salt uint64) hashFunc {
+	return func(v *values, hashes []uint64) {
+		for i, s := range v.spans {
+			text := string(v.data[s.from:s.to])
+			if strings.HasPrefix(text, "{") && strings.HasSuffix(text, "}") {
+				text = text[1 : len(text)-1]
+			}
+			id, err := hex.DecodeString(strings.ReplaceAll(text, "-", ""))
+			if err != nil {
+				id = nil
+			}
+			hashes[i] = xxh3.HashSeed(id, salt)
 		}
 	}
 }

@@ -182,7 +182,13 @@ func (c *check) carryKey(k int) outputColumn {
 		return c.right.carry(right.position)
 	case fullOuter:
 		left.isCoalesced, right.isCoalesced = true, true
-		return outputColumn{node: c.left.Columns[left.position], key: left, other: c.right.Columns[right.position]}
+		column := outputColumn{node: c.left.Columns[left.position], key: left, other: c.right.Columns[right.position]}
+		if left.spellsUUIDs {
+			column.valueType, column.key = column.other.valueType, right
+		} else if right.spellsUUIDs {
+			column.other.valueType = column.valueType
+		}
+		return column
 	}
 	return c.left.carry(left.position)
 }

@@ -122,9 +122,15 @@ func (k *joinKey) isFlat(schemas [2]*columnar.Schema) bool {
 		return false
 	}
 	a, b := schemas[left].Fields[k.fields[left]], schemas[right].Fields[k.fields[right]]
-	kinds := []columnar.Kind{schemas[left].Leaves[a.First].Kind, schemas[right].Leaves[b.First].Kind}
-	needsCast := slices.Contains(kinds, columnar.UUID) && slices.Contains(kinds, columnar.String)
-	return !a.Nested && !b.Nested && !needsCast
+	return !a.Nested && !b.Nested && !spellsUUIDs(a, b) && !spellsUUIDs(b, a)
+}
+
+// spellsUUIDs reports whether a key is text, and is cast because the other table's has UUIDs.
+func spellsUUIDs(own, other columnar.Field) bool {
+	is := func(f columnar.Field, k columnar.Kind) bool {
+		return !f.Nested && columnar.SchemaOf(f).Leaves[0].Kind == k
+	}
+	return is(own, columnar.String) && is(other, columnar.UUID)
 }
 
 func (k *joinKey) columns(schemas [2]*columnar.Schema) (columns [2]*expr.Expr) {

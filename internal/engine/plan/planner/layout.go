@@ -28,7 +28,7 @@ type layout struct {
 	read   [2][]int
 	where  [2]string
 	keys   []joinKey
-	// origins has, for each field of the output, the one among read that it comes from, and columns what its values mean.
+	// origins has, for each field of the output, the one of an operand that it comes from, and columns what its values mean.
 	output  *columnar.Schema
 	origins []origin
 	columns []*table.Column
@@ -75,8 +75,25 @@ func newLayout(ctx context.Context, args *Args, tables [2]*table.Table) (l layou
 			return l, err
 		}
 	}
-	err = describeOutput(&l, args, tables, len(parts[left]))
-	return l, err
+	if err := describeOutput(&l, args, tables, len(parts[left])); err != nil {
+		return l, err
+	}
+	l.giveCastKeys()
+	return l, nil
+}
+
+// giveCastKeys has a full join take its key from the UUIDs that it computes of text, and not from that text.
+func (l *layout) giveCastKeys() {
+	both := l.operands()
+	for k, key := range l.keys {
+		from := origin{slices.Index(l.read[left], key.fields[left]), slices.Index(l.read[right], key.fields[right])}
+		at := slices.Index(l.origins, from)
+		for i, o := range both {
+			if key.using && at >= 0 && spellsUUIDs(o.schema.Fields[from[i]], both[1-i].schema.Fields[from[1-i]]) {
+				l.origins[at][i] = o.key[k]
+			}
+		}
+	}
 }
 
 // isPadded reports whether some output rows may have NULL in place of a table's row.
@@ -192,7 +209,10 @@ func outputField(how Kind, tables [2]*table.Table, from origin) (columnar.Field,
 	}
 	a, b := tables[left].Schema.Fields[from[left]], tables[right].Schema.Fields[from[right]]
 	field, ok := a, sameNesting(a, b)
-	if !a.Nested && !b.Nested {
+	switch {
+	case spellsUUIDs(a, b), spellsUUIDs(b, a):
+		field, ok = expr.Type{Kind: expr.UUID}.Field(a.Name), true
+	case !a.Nested && !b.Nested:
 		field, ok = columnar.Common(a, b)
 	}
 	if !ok {
