@@ -171,13 +171,32 @@ def test_a_ratio_of_durations_is_converted_once():
     write_durations()
     as_in_duckdb("SELECT ms / s / 1000, 1000 * (s / ms), ms // s // 1000, ms / s * 0.001, 1000 / (ms / s), ms / ms / 1000 FROM t")
     as_in_duckdb("SELECT ms / s / 10 / 100, ms / s / 2 / 1000, ms / 10 / s / 100, ms / nullif(s, 0) / 1000 * 100 FROM t")
+    as_in_duckdb("SELECT round(ms / s) / 1000, (ms / s)::VARCHAR::DOUBLE / 1000 FROM t")
     as_in_duckdb("SELECT sum(ms) / sum(s) / 1000, avg(ms / s) / 1000 FROM t")
     as_in_duckdb("SELECT r / 1000 FROM (SELECT ms / s AS r FROM t) WHERE r / 1000 = 1")
 
 
+def test_a_ratio_of_durations_that_meets_no_factor_is_the_true_one():
+    write_durations()
+    ratios = "ms / {s}, {s} // ms, round(ms / nullif({s}, 0), 2), ({s} / ms)::VARCHAR, ms / 1000 / s"
+    guarded = "CASE WHEN k = 1 THEN ms / {s} END, coalesce(ms // {s}, 0.0), ms / {s} > {s} / ms"
+    for values in ratios, guarded, "DISTINCT ms // {s}", "sum(ms) / sum({s}), max(ms / {s})":
+        wanted = duckdb.sql(f"SELECT {values.format(s='(s * 1000)')} FROM 't.parquet' ORDER BY 1").fetchall()
+        assert duckdb.read_parquet(list(map(str, run(f"SELECT {values.format(s='s')} FROM t ORDER BY 1")))).fetchall() == wanted
+
+
+def test_a_ratio_of_durations_is_the_same_in_a_table():
+    write_durations()
+    table = DeltaTable.create("table", pa.schema({"r": pa.float64()}))
+    lockstep.sql("SELECT ms / s AS r FROM t WHERE k = 1", tables={"t": "t.parquet"}, out=table, **QUIET)
+    assert table.to_pyarrow_table()["r"].to_pylist() == [1]
+    with pytest.raises(lockstep.Refused, match="cast both to BIGINT"):
+        lockstep.sql("SELECT ms / s / k AS r FROM t", tables={"t": "t.parquet"}, out=table, **QUIET)
+
+
 @pytest.mark.parametrize(
     "value",
-    ["ms / s", "ms / s * 100", "ms / s / k", "ms / s > 1", "max(ms / s)", "ms // 1000 + s = ms", "least(ms / 1000, s, ms)"],
+    ["ms / s, ms / s / 1000", "ms / s * 100", "ms / s / k", "ms / s > 1", "coalesce(ms / s, 0) / 1000", "ms // 1000 + s = ms", "least(ms / 1000, s, ms)"],
 )
 def test_units_that_a_querys_factors_leave_different_are_refused(value):
     write_durations()

@@ -151,7 +151,7 @@ func United(a, b *Column, sameType bool) *Column {
 	both.widened, both.large, both.byArrow = a.widened || b.widened, a.large || b.large, a.byArrow || b.byArrow
 	both.scale, both.longest, both.mixedTimes = commonScale(a, b), max(a.longest, b.longest), a.mixedTimes || b.mixedTimes
 	both.sparkHint, both.byNewSpark, both.sparkVersion = a.sparkHint.and(b.sparkHint), a.byNewSpark || b.byNewSpark, max(a.sparkVersion, b.sparkVersion)
-	both.anyUnit, both.anyAge = a.anyUnit && b.anyUnit, a.anyAge || b.anyAge
+	both.anyUnit, both.anyAge, both.missing = a.anyUnit && b.anyUnit, a.anyAge || b.anyAge, cmp.Or(a.missing, b.missing)
 	seen := map[largePart]bool{}
 	for _, c := range []*Column{a, b} {
 		maps.Copy(both.calendar, c.calendar)

@@ -66,11 +66,20 @@ func (c *Column) Times(factor float64) *Column {
 // Inverse returns the meaning of 1 divided by a Ratio.
 func (c *Column) Inverse() *Column { return &Column{missing: 1 / c.missing} }
 
+// TrueRatio is the meaning of a ratio of durations in different units that were first given one.
+var TrueRatio = &Column{missing: 1}
+
+// IsTrueRatio reports whether the values are made of a TrueRatio.
+func (c *Column) IsTrueRatio() bool { return c.missing == 1 }
+
+// ErrUnconverted refuses a ratio of which it is not clear whether the query converts it.
+var ErrUnconverted = errors.New("durations in different units are divided, and it is not clear whether the query's numbers convert them: " +
+	"give them one unit, as in ms / 1000 / s, or cast both to BIGINT")
+
 // CheckConverted refuses values of a Ratio whose factors have not made up for its units.
 func (c *Column) CheckConverted() error {
-	if c.missing != 0 {
-		return errors.New("durations in different units are divided, and no constant factor converts them: " +
-			"give them one unit, as in ms / 1000 / s, or cast both to BIGINT")
+	if c.missing != 0 && !c.IsTrueRatio() {
+		return ErrUnconverted
 	}
 	return nil
 }

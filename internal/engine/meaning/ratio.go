@@ -1,11 +1,55 @@
 package meaning
 
 import (
+	"cmp"
+	"slices"
+
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 )
 
 func isDivision(op expr.Op) bool { return op == expr.OpDivide || op == expr.OpQuotient }
+
+func isTrueRatio(e *expr.Expr) bool { return Of(e).IsTrueRatio() }
+
+// Ratios says, for one query, what a ratio of durations in different units is. That of the stored numbers
+// is right for a query that converts it, as ms / s / 1000 does. One that gives no ratio a factor wants the true one.
+type Ratios struct {
+	// True says that durations are given one unit before they are divided.
+	True bool
+	// MetFactor says that Call has refused to multiply or divide a true ratio. The query must be built again without True.
+	MetFactor bool
+}
+
+// Call is the package's Call, with such ratios.
+func (r *Ratios) Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
+	if (isDivision(op) || op == expr.OpMultiply) && slices.ContainsFunc(args, isTrueRatio) {
+		r.MetFactor = true
+		return nil, table.ErrUnconverted
+	}
+	if !r.True || ratioOf(op, args) == nil || slices.ContainsFunc(args, func(v *expr.Expr) bool { return !isSpan(v) || Of(v).IsScaled() }) {
+		return Call(op, args...)
+	}
+	e, err := ofSpans(op, args)
+	if err != nil {
+		return nil, err
+	}
+	return with(e, table.TrueRatio), nil
+}
+
+// CheckConverted refuses values that come from a ratio of stored numbers, if no factor has made up for their units.
+func CheckConverted(values []*expr.Expr) error {
+	return cmp.Or(mapped(values, func(v *expr.Expr) error { return Of(v).CheckConverted() })...)
+}
+
+// checkRatios is CheckConverted for values that meet. A true ratio may not meet a number that could be meant to convert it, as in ms / s = 1000.
+func checkRatios(values []*expr.Expr) error {
+	mayConvert := func(v *expr.Expr) bool { return !isTrueRatio(v) && !Of(v).IsNull() && factor(v) != 0 }
+	if slices.ContainsFunc(values, isTrueRatio) && slices.ContainsFunc(values, mayConvert) {
+		return table.ErrUnconverted
+	}
+	return CheckConverted(values)
+}
 
 // ratioOf returns the meaning of a ratio of durations in different units, or of such a ratio's product or quotient, as in ms / s / 1000.
 // For any other call it returns nil.

@@ -12,10 +12,8 @@ import (
 
 // Aligned returns values that are to meet, in a form in which the same stored value stands for the same thing in all.
 func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
-	for _, v := range values {
-		if err := Of(v).CheckConverted(); err != nil {
-			return nil, err
-		}
+	if err := checkRatios(values); err != nil {
+		return nil, err
 	}
 	values, err := convertedByHand(inOneCalendar(inOneEnum(values)))
 	if err != nil {

@@ -13,6 +13,7 @@ type binder struct {
 	tables map[string]Table
 	shapes map[string]int // numbers the resolved terms
 	padded map[int]bool   // the columns that the joins so far may leave NULL
+	ratios meaning.Ratios
 
 	columns        int // how many have been numbered
 	sources, terms int // so far, for the limits

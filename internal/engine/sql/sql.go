@@ -16,6 +16,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/meaning"
 )
 
 // The limits, which bound the time and the stack that a query can take here and in the planner.
@@ -72,10 +73,19 @@ func (s *Statement) Bind(schemas map[string]*columnar.Schema) (*Query, error) {
 }
 
 // BindTables resolves a statement's names and types, given the tables by name. Its error is an *Error.
-func (s *Statement) BindTables(tables map[string]Table) (_ *Query, err error) {
-	defer catch(s.text, &err)
+func (s *Statement) BindTables(tables map[string]Table) (*Query, error) {
 	b := newBinder(tables)
+	b.ratios.True = true
+	if q, err := s.bind(b); !b.ratios.MetFactor {
+		return q, err
+	}
+	return s.bind(newBinder(tables))
+}
+
+func (s *Statement) bind(b *binder) (_ *Query, err error) {
+	defer catch(s.text, &err)
 	r := b.query(s.query, environment{})
+	check(s.query.at, meaning.CheckConverted(r.node.Columns()))
 	return &Query{Root: r.node, Names: distinctNames(r.names)}, nil
 }
 

@@ -102,7 +102,7 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 	for i, arg := range t.args {
 		args[i] = b.typeOf(arg, g)
 	}
-	e, err := apply(t, args)
+	e, err := b.apply(t, args)
 	check(t.at, err)
 	if t.kind == columnTerm && b.padded[e.Index] {
 		return meaning.Padded(e)
@@ -112,7 +112,7 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 
 var negations = map[expr.Op]expr.Op{notLike: expr.OpLike, isNotNull: expr.OpIsNull}
 
-func apply(t *term, args []*expr.Expr) (*expr.Expr, error) {
+func (b *binder) apply(t *term, args []*expr.Expr) (*expr.Expr, error) {
 	switch t.kind {
 	case columnTerm:
 		return t.value, nil
@@ -139,7 +139,7 @@ func apply(t *term, args []*expr.Expr) (*expr.Expr, error) {
 	if op, ok := negations[expr.Op(t.text)]; ok {
 		return expr.Call(expr.OpNot, call(t.at, op, args...))
 	}
-	return meaning.Call(expr.Op(t.text), args...)
+	return b.ratios.Call(expr.Op(t.text), args...)
 }
 
 func call(at int, op expr.Op, args ...*expr.Expr) *expr.Expr {

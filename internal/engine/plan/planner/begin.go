@@ -95,9 +95,6 @@ func (j *job) describeOutput(ctx context.Context, q *Query) error {
 	columns := make([]*table.Column, len(schema.Fields))
 	for i := range columns {
 		columns[i] = cmp.Or(q.Columns[i], table.Plain)
-		if err := columns[i].CheckConverted(); err != nil {
-			return err
-		}
 	}
 	unrounded, err := table.UnroundedLeaves(ctx, schema, columns)
 	if err != nil {
