@@ -89,6 +89,27 @@ func TestComputedKeysAreSpilled(t *testing.T) {
 	}
 }
 
+func TestTheHeavyValuesOfComputedKeysAreSpread(t *testing.T) {
+	parallel(t)
+	j := newJob(t, false)
+	const table = "SELECT i, k, if(i = 10, 'x', k::VARCHAR) AS digits, {n: k} AS s, [k] AS l FROM (SELECT i, %s AS k FROM range(40000) t(i))"
+	write(t, j.Left+"/a.parquet", fmt.Sprintf(table, "if(i % 10 = 0, i, 7)"), "ROW_GROUP_SIZE 2048")
+	write(t, j.Right+"/a.parquet", fmt.Sprintf(table, "i"), "ROW_GROUP_SIZE 2048")
+	j.How, j.LeftWhere = "full", "digits <> 'x'"
+	for _, on := range []string{"digits::INTEGER=k", "s=s", "k=k,l=l"} {
+		j.On = []string{on}
+		j.joinsAs(t, on, "ON l.k = r.k", 4, "--plan", "shuffle")
+		result, r := j.attempt(t, 4, "--plan", "shuffle", "--overwrite")
+		var most int64
+		for _, rank := range r.Ranks {
+			most = max(most, rank.RowsOut)
+		}
+		if most == 0 || most > r.RowsOut*2/5 {
+			t.Errorf("one rank wrote %d rows: %s", most, result)
+		}
+	}
+}
+
 func TestAKeyThatCannotBeComputedOrCheckedSaysWhy(t *testing.T) {
 	parallel(t)
 	j := oddlyKeyed(t, 3000, 700, 0)

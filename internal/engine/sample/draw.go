@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op/scan"
@@ -62,11 +63,11 @@ func sampledParts(pieces []scan.Piece, small bool, seed uint64) ([]scan.Piece, f
 
 // draw samples the rows of a split, so that each row drawn stands for weight rows. What it
 // returns depends only on the plan.
-func (s *sampler) draw(ctx context.Context, t *scan.Table, pieces []scan.Piece, weight float64) (*keyCounts, error) {
+func (s *sampler) draw(ctx context.Context, t *keyedTable, pieces []scan.Piece, weight float64) (*keyCounts, error) {
 	z, seed, memory := &s.task.Sizes, s.task.Query.Seed, s.round.Memory()
 	parts, fraction := sampledParts(pieces, s.task.Work[0].Small, seed)
 	counts := &keyCounts{counts: map[skew.KeyClass]int{}, names: map[skew.KeyClass]string{}}
-	keys := t.Keys(ctx, t.Inputs(parts), parquet.ReadOptions{
+	keys := scan.Keys(ctx, t.Inputs(parts), t.needs, parquet.ReadOptions{
 		BatchBytes: z.BatchBytes, Window: z.Window / 4, PageBytes: plan.PageBytes(memory, len(s.task.Work)), RowBytes: z.LargestRow(memory, 1, false),
 	})
 	defer keys.Close()
@@ -75,13 +76,13 @@ func (s *sampler) draw(ctx context.Context, t *scan.Table, pieces []scan.Piece, 
 
 // draw takes one row at random from every gap rows. A fixed step would
 // see only some of the keys that come in a fixed pattern.
-func (t *keyCounts) draw(ctx context.Context, s *scan.Table, part *scan.Segment, gap float64, seed uint64) error {
+func (t *keyCounts) draw(ctx context.Context, s *keyedTable, part *scan.Segment, gap float64, seed uint64) error {
 	random := rand.New(rand.NewPCG(seed, uint64(part.From)))
 	stratum := float64(part.From)
 	next := int64(stratum + gap*random.Float64())
 
-	batch, format := s.KeyBatch()
-	drawn, _ := s.KeyBatch()
+	read, format := s.Schema.Select(s.needs...), s.keyFormat
+	batch, picked, drawn := columnar.NewBatch(read), columnar.NewBatch(read), columnar.NewBatch(s.keySchema)
 	var rows []int32
 	var keys key.Keys
 	return part.Read(ctx, batch, func(first int64) error {
@@ -89,8 +90,9 @@ func (t *keyCounts) draw(ctx context.Context, s *scan.Table, part *scan.Segment,
 			rows = append(rows, int32(next-first))
 			stratum += gap
 		}
-		drawn.Reset()
-		drawn.Gather(batch, rows)
+		picked.Reset()
+		picked.Gather(batch, rows)
+		s.keysOf(drawn, picked)
 		format.Read(drawn, &keys)
 		for row, hash := range keys.Hashes {
 			if keys.Null[row] {

@@ -85,23 +85,29 @@ func Run(ctx context.Context, r *lockstep.Round, task *plan.Task, share *plan.Sh
 }
 
 // open returns the table that fills the set and the one that is looked up in it, and sets the rates.
-func (s *sampler) open() (tables [2]*scan.Table, err error) {
+func (s *sampler) open() (tables [2]*keyedTable, err error) {
 	q := &s.task.Query
 	set := &q.Sets[s.task.Work[0].Set]
-	keys := [2][]int{skew.Build: set.Key, skew.Probe: q.Stages[s.task.Work[skew.Probe].Stage].Operators[0].Lookup.Key}
+	probing := q.Stages[s.task.Work[skew.Probe].Stage].Operators
+	lookup := probing[slices.IndexFunc(probing, func(o plan.Operator) bool { return o.Lookup != nil })].Lookup
+	keys := [2][]int{skew.Build: set.Key, skew.Probe: lookup.Key}
 	var rows [2]int64
 	var rowBytes [2]float64
 	for side := range tables {
-		source := q.Stages[s.task.Work[side].Stage].Source.Scan
-		table := &q.Tables[source.Table]
-		if tables[side], err = scan.Open(table, source); err != nil {
+		stage := &q.Stages[s.task.Work[side].Stage]
+		table := &q.Tables[stage.Source.Scan.Table]
+		opened, err := scan.Open(table, stage.Source.Scan)
+		if err == nil {
+			tables[side], err = keyed(opened, stage.Operators, keys[side])
+		}
+		if err != nil {
 			return tables, err
 		}
 		rows[side], rowBytes[side] = table.Rows, table.RowBytes
 	}
 	for side, t := range tables {
-		t.Format = key.Of(t.Schema, keys[side], tables[1-side].Schema, keys[1-side], q.Seed)
-		t.Format.SetFilter(t.Filter)
+		all := t.keySchema.LeavesOf(nil)
+		t.keyFormat = key.Of(t.keySchema, all, tables[1-side].keySchema, all, q.Seed)
 	}
 	s.rates = samplingRates(rows, rowBytes, s.round.Ranks(), s.round.Memory())
 	return tables, nil
@@ -109,7 +115,7 @@ func (s *sampler) open() (tables [2]*scan.Table, err error) {
 
 func (s *sampler) aggregators() int { return min(mostAggregators, len(s.ranks)) }
 
-func (s *sampler) drawAll(ctx context.Context, tables [2]*scan.Table, share *plan.Share) error {
+func (s *sampler) drawAll(ctx context.Context, tables [2]*keyedTable, share *plan.Share) error {
 	defer close(s.drawn)
 	draws, ctx := errgroup.WithContext(ctx)
 	for side, table := range tables {

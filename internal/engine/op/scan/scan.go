@@ -198,9 +198,9 @@ func (s *Segment) Read(ctx context.Context, b *columnar.Batch, do func(first int
 	return nil
 }
 
-// Keys starts a scan of the key columns alone, and those of the filter.
-func (t *Table) Keys(ctx context.Context, inputs []*Input, o parquet.ReadOptions) *Scan {
-	o.Fields, o.Encoded = t.Format.Needs(), true
+// Keys starts a scan of the few fields that a key and a filter need.
+func Keys(ctx context.Context, inputs []*Input, fields []int, o parquet.ReadOptions) *Scan {
+	o.Fields, o.Encoded = fields, true
 	// Each row group's keys are a small read, and only segments are fetched side by side.
 	return Start(ctx, inputs, Options{ReadOptions: o, SegmentBytes: 1 << 20, Ahead: mostFetches})
 }

@@ -1,6 +1,9 @@
 package planner
 
-import "lockstep/internal/engine/skew"
+import (
+	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/skew"
+)
 
 // A phase is what a round does.
 type phase int
@@ -52,8 +55,13 @@ func (p *step) canSample() bool {
 	return p.saved.Ranks > 1 && p.canMatch() && p.Sides[skew.Probe].Rows > 0 && p.seesKeys()
 }
 
-// seesKeys reports whether a sampling round could read the keys of both sides.
-func (p *step) seesKeys() bool { return p.joins() && isBare(p.spec.Build) && isBare(p.spec.Probe) }
+// seesKeys reports whether a sampling round could read or compute the keys of both sides.
+func (p *step) seesKeys() bool {
+	sees := func(pipe *flow.Pipe) bool {
+		return isBare(pipe) || len(pipe.Operators) == 1 && pipe.Operators[0].Compute != nil && pipe.Scan.Filter == nil
+	}
+	return p.joins() && sees(p.spec.Build) && sees(p.spec.Probe)
+}
 
 // canMatch is false if the build table is empty.
 func (p *step) canMatch() bool { return p.Sides[skew.Build].Rows > 0 }

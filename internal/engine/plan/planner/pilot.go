@@ -86,7 +86,7 @@ func (t *Table) pilot(ctx context.Context, s *plan.Scan, fields []int, against [
 }
 
 func readKeys(ctx context.Context, s *scan.Table, c *catalog, spans []split.Span) *scan.Scan {
-	return s.Keys(ctx, s.Inputs(c.pieces(spans...)), parquet.ReadOptions{Window: 4 * plan.MiB, Waste: 2 * plan.MiB})
+	return scan.Keys(ctx, s.Inputs(c.pieces(spans...)), s.Format.Needs(), parquet.ReadOptions{Window: 4 * plan.MiB, Waste: 2 * plan.MiB})
 }
 
 // drawPilot draws scale times the usual windows.
