@@ -14,6 +14,7 @@ import (
 // edges are more types and values than those that are drawn.
 var edges = [][2]string{
 	{"JSON", `{"gene": "BRCA1"}|{"by": "Müller"}|"a\\b"|"12"|12|1.5|2.5|true|null|"2024-01-02"|[1, 2]|false|0|-0.5|1e2| 7 |0.15|"1.5"|"true"|9007199254740993|1.23456789015|"\u00e9"|""`},
+	{"JSON", `[1e16, 1.5e21, 1e-6, 1e-7, -0, -0.0, 2.50, 1e999, false]|{"1e2 \/": "\u00e9\ud83d\ude00\u000a\u001f\u0022\\u0041\t"}`},
 	{"JSON[]", `[]|["é"]|[null, {"a": 1}]`},
 	{"TIMESTAMP_NS", "1969-12-31 23:59:59.999999999|2024-02-29 23:59:59.9999995|2024-02-29 23:59:59.9999994|1969-12-31 23:59:59.0000005|2024-03-01 05:00:00.000000999|1677-09-22|-infinity"},
 	{"TIMESTAMPTZ_NS", "1969-12-31 23:59:59.999999999|2024-02-29 23:59:59.9999995|2024-02-29 23:59:59.9999994|1969-12-31 23:59:59.0000005|2024-03-01 05:00:00.000000999|1677-09-22|-infinity"},
@@ -31,7 +32,7 @@ var edges = [][2]string{
 }
 
 // gaps are expected to differ: see docs/known-issues.md.
-var gaps = [][2]string{{"JSON", "c0::BLOB"}, {"JSON", "coalesce(c0, c0::VARCHAR)"}, {"JSON", "coalesce(c0, '1')"}}
+var gaps = [][2]string{{"JSON", "coalesce(c0, c0::VARCHAR)"}}
 
 func forms() (all []string) {
 	for to := range strings.FieldsSeq("BOOLEAN TINYINT SMALLINT INTEGER BIGINT HUGEINT UTINYINT USMALLINT UINTEGER UBIGINT DECIMAL(4,1) DECIMAL(18,0) DECIMAL(38,10) " +

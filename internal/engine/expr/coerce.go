@@ -136,6 +136,7 @@ func mismatch(a, b Type) error {
 // unify casts the operands of op to one type. In a test for equality, any string is cast to the type of the other side.
 func unify(op Op, args []*Expr) ([]*Expr, error) {
 	equality := op == OpEqual || op == OpNotEqual || op == OpIn
+	args = besideJSON(args)
 	all := args[0] // stands for those so far
 	for _, arg := range args[1:] {
 		yields := func(a, b *Expr) bool {

@@ -3,7 +3,10 @@ package expr
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"math"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -19,7 +22,7 @@ func jsonCaster(to Type) operation {
 		case value.String() == "null":
 			texts[0].nulls()[i] = 1
 			return dst
-		case err != nil, to.Kind == Blob && value.Bytes()[0] != '"': // DuckDB would spell that anew, in its own way.
+		case err != nil:
 			failCast(args[0], i, Type{Kind: Varchar, JSON: true}, to)
 		}
 		return appendJSONValue(dst, value.Bytes(), to.Kind)
@@ -37,6 +40,11 @@ func appendJSONValue(dst, value []byte, to Kind) []byte {
 	switch isNumber := err == nil; {
 	case value[0] == '"' && json.Unmarshal(value, &text) == nil && (!to.isInteger() || !strings.Contains(text, ".")): // DuckDB rounds no such string.
 		return append(dst, text...)
+	case to == Blob:
+		for _, b := range jsonToken.ReplaceAllFunc(value, func(token []byte) []byte { return respelled(token, isNumber) }) {
+			dst = fmt.Appendf(dst, `\x%02X`, b)
+		}
+		return dst
 	case to.isNumber() && value[0] == 't':
 		return append(dst, '1')
 	case to.isNumber() && value[0] == 'f':
@@ -47,4 +55,61 @@ func appendJSONValue(dst, value []byte, to Kind) []byte {
 		return strconv.AppendFloat(dst, math.RoundToEven(number), 'f', 0, 64)
 	}
 	return append(dst, value...)
+}
+
+var (
+	jsonToken  = regexp.MustCompile(`"(\\.|[^"\\])*"|[-\d][-+.\deE]*`) // a string or a number
+	jsonEscape = regexp.MustCompile(`(\\u....)+|\\.`)
+)
+
+// respelled returns a token as DuckDB writes it when it makes a BLOB of a document.
+func respelled(token []byte, alone bool) []byte {
+	number, err := strconv.ParseFloat(string(token), 64)
+	switch {
+	case token[0] == '"':
+		return jsonEscape.ReplaceAllFunc(token, unescaped)
+	case string(token) == "-0":
+		return token[1:]
+	case err != nil, !bytes.ContainsAny(token, ".eE"):
+		return token
+	case alone:
+		return appendFloat(nil, number, 64)
+	}
+	text, _ := json.Marshal(number) // It is finite.
+	if !bytes.ContainsAny(text, ".e") {
+		return append(text, ".0"...)
+	}
+	return bytes.Replace(text, []byte("+"), nil, 1)
+}
+
+// unescaped leaves only the escapes that JSON needs, in their shortest form.
+func unescaped(escapes []byte) (dst []byte) {
+	var text string
+	_ = json.Unmarshal(fmt.Appendf(nil, `"%s"`, escapes), &text) // The document is valid.
+	for _, b := range []byte(text) {
+		if i := strings.IndexByte("\"\\\b\f\n\r\t", b); i >= 0 {
+			dst = append(dst, '\\', `"\bfnrt`[i])
+		} else if b < ' ' {
+			dst = fmt.Appendf(dst, `\u%04X`, b)
+		} else {
+			dst = append(dst, b)
+		}
+	}
+	return dst
+}
+
+// besideJSON makes JSON of the literals that spell it, if another of some values is JSON. Other text
+// stays what it is, where DuckDB would fail on a value that is no JSON.
+func besideJSON(values []*Expr) []*Expr {
+	at := slices.IndexFunc(values, func(v *Expr) bool { return v.Type.JSON })
+	if at < 0 {
+		return values
+	}
+	values = slices.Clone(values)
+	for i, v := range values {
+		if v.Literal && v.Type.Kind == Varchar && json.Valid([]byte(v.Text)) {
+			values[i] = constant(values[at].Type, v.Text)
+		}
+	}
+	return values
 }
