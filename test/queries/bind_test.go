@@ -74,7 +74,10 @@ const (
 
 // forgetful matches the queries in which DuckDB may call a name ambiguous that has one meaning. A semi or anti join with another
 // join on its right makes it forget a USING on its left, and in HAVING it looks for a column even if it would then take the alias.
-var forgetful = regexp.MustCompile(`(?s)USING.*(SEMI|ANTI) JOIN \(.*USING|HAVING`)
+var (
+	forgetsUsing = regexp.MustCompile(`(?s)USING.*(SEMI|ANTI) JOIN \(.*USING`)
+	forgetful    = regexp.MustCompile(forgetsUsing.String() + "|HAVING")
+)
 
 var (
 	dataError   = regexp.MustCompile(`(Out of Range|Conversion) Error|Division by zero`)

@@ -55,7 +55,7 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 		err = fmt.Errorf("a step began again: %v", mismatches)
 	}
 	if err == nil {
-		outcome, err = same, j.checkOutput(q, "FROM "+duck.Table(job.Out))
+		outcome, err = same, j.checkOutput(j.withUsingKept(t, q), "FROM "+duck.Table(job.Out))
 	}
 	switch {
 	case errors.Is(err, queries.ErrFails):
@@ -72,6 +72,22 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 		return ""
 	}
 	return outcome
+}
+
+// withUsingKept spells a query out if DuckDB forgets a USING in it, so that its * has that column twice.
+func (j judge) withUsingKept(t *testing.T, q queries.Query) queries.Query {
+	if !forgetsUsing.MatchString(q.Text) {
+		return q
+	}
+	bound, err := j.bind(q.Text)
+	must(t, err)
+	if names, _, _ := queries.Describe(j.db, q.Text); len(names) > len(bound.Names) {
+		for i, name := range bound.Names {
+			names[i] = `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+		}
+		q.Text = "FROM (" + sqlOf(bound.Root) + ") _(" + commas(names[:len(bound.Names)]) + ")"
+	}
+	return q
 }
 
 // failsAsWritten reports whether DuckDB fails on the data if it computes each clause of a query in full, where the text has it.

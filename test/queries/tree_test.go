@@ -1,6 +1,7 @@
 package queries_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -68,7 +69,11 @@ func clausesOf(node sql.Node, values ...*expr.Expr) (all []string) {
 	case *sql.Project:
 		all = clausesOf(n.Input, n.Values...)
 	case *sql.Aggregate:
-		all = clausesOf(n.Input, n.Groups...)
+		unguarded := slices.Clone(n.Groups)
+		for _, call := range n.Calls {
+			unguarded = append(unguarded, cmp.Or(call.Filter, call.Arg, expr.Bool(true)))
+		}
+		all = clausesOf(n.Input, unguarded...)
 	case *sql.Distinct:
 		all = clausesOf(n.Input)
 	case *sql.Sort:
