@@ -106,19 +106,16 @@ def test_old_legacy_times_in_utc_are_what_spark_reads(footer):
     assert answer("SELECT k FROM t WHERE ts = TIMESTAMP '1000-12-30 12:30:00'") == [1]
 
 
-def test_an_old_legacy_time_in_another_zone_gives_what_no_offset_changes():
-    times = pa.table({"k": [1, 2], "ts": pd.to_datetime(["1899-12-30", "1850-01-01"])})
-    write_as_spark("t", times, [], legacyINT96="", timeZone="Asia/Tokyo")
-    assert answer("SELECT extract(year FROM ts) FROM t WHERE k = 1") == [1899]
-    for doubtful in "extract(year FROM ts) FROM t", "extract(hour FROM ts) FROM t WHERE k = 1", "min(ts) FROM t":
-        with pytest.raises(lockstep.Failed, match="LEGACY"):
-            run(f"SELECT {doubtful}")
-
-
-@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="docs/known-issues.md")
-def test_gap_for_the_day_of_an_old_legacy_time_in_another_zone():
-    write_as_spark("t", pa.table({"ts": pd.to_datetime(["1899-06-15 12:00"])}), [], legacyINT96="", timeZone="Asia/Tokyo")
-    assert answer("SELECT extract(day FROM ts) FROM t") == [15]
+@pytest.mark.parametrize(
+    ("zone", "read"), [("Asia/Tokyo", "1849-12-31 23:41:01"), ("Asia/Manila", "1849-12-31 23:56:00"), ("GMT+09:00", "1850-01-01")]
+)
+def test_an_old_legacy_time_in_another_zone_is_what_spark_reads(zone, read):
+    times = pa.table({"k": [1, 2], "ts": pd.to_datetime(["1850-01-01 00:00", "1899-12-15 12:00"])})
+    write_as_spark("t", times, [], legacyINT96="", timeZone=zone)
+    first = datetime.datetime.fromisoformat(read)
+    assert answer("SELECT extract(day FROM ts) FROM t ORDER BY k") == [first.day, 15]
+    assert answer("SELECT min(ts) FROM t") == [first]
+    assert answer(f"SELECT k FROM t WHERE ts = TIMESTAMP '{read}'") == [1]
 
 
 @pytest.mark.parametrize("beside", ["0", "'{}'::JSON"], ids=["streamed", "written by DuckDB"])
@@ -273,8 +270,8 @@ def test_a_computed_date_is_written_in_the_calendar_of_its_file():
     assert got["d"] == got["e"]
 
 
-def test_old_times_in_another_zone_meet_computed_ones_that_are_recent():
-    write_old_and_recent(legacyDateTime="", legacyINT96="", timeZone="Asia/Tokyo")
+def test_old_times_in_an_unknown_zone_meet_computed_ones_that_are_recent():
+    write_old_and_recent(legacyDateTime="", legacyINT96="", timeZone="Asia/Unknown")
     assert answer("SELECT k, ts, d, recent + 1 FROM t WHERE ts < recent - INTERVAL 2 DAY") == [1]
     with pytest.raises(lockstep.Failed, match="LEGACY"):
         run("SELECT k FROM t WHERE ts = txt::TIMESTAMP")

@@ -1,12 +1,13 @@
 package table
 
 import (
+	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/julian"
 )
 
 // Spark 2 counted days in the Julian calendar before October 1582, and had other
@@ -23,8 +24,8 @@ const (
 	firstProlepticDates, firstProlepticInt96 = "3.0.0", "3.1.0"
 
 	// From here on, the calendars agree.
-	firstGregorianDay = -141427       // 1582-10-15
-	firstAgreedNanos  = -2208988800e9 // 1900-01-01
+	firstGregorianDay = julian.FirstAgreedDate
+	firstAgreedNanos  = julian.FirstAgreedTimestamp * 86400e9
 
 	datesTopic = "the calendar"
 	int96Topic = "the calendar of INT96 timestamps"
@@ -147,22 +148,17 @@ func (c *Column) IsOfAnyAge() bool { return c.anyAge }
 // IsConvertible reports whether even the oldest values can be brought into the calendar of SQL.
 func (c *Column) IsConvertible() bool {
 	_, zoned := c.calendar[zoneTopic]
-	return !zoned || c.HasLegacyTimesInUTC()
+	return !zoned || c.LegacyZone() != ""
 }
 
-// utcZones are the names under which Spark may note UTC. Spark 2 noted no zone, and a reader then takes its own, which for us is UTC.
-var utcZones = []string{"", "UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"}
-
-// HasLegacyTimesInUTC reports whether the column's timestamps differ from SQL's in their days alone. In another
-// zone they differ in its offset before 1900 too, for which Spark has tables of its own.
-func (c *Column) HasLegacyTimesInUTC() bool {
-	return c.HasLegacyTimes() && slices.Contains(utcZones, c.calendar[zoneTopic].value)
-}
-
-// HasLegacyTimes reports whether the legacy calendar holds for all of the column's timestamps.
-func (c *Column) HasLegacyTimes() bool {
-	_, zoned := c.calendar[zoneTopic]
-	return zoned && !c.mixedTimes
+// LegacyZone returns the name of the julian.Zone in which all of the column's timestamps have the legacy calendar, or "" if there is none.
+func (c *Column) LegacyZone() string {
+	noted, zoned := c.calendar[zoneTopic]
+	name := cmp.Or(noted.value, "UTC") // Spark 2 noted no zone, and a reader then takes its own.
+	if !zoned || c.mixedTimes || julian.Named(name) == nil {
+		return ""
+	}
+	return name
 }
 
 // HasLegacyDates reports whether it has the legacy calendar in a part that is no INT96.

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"math/big"
 	"strconv"
-	"time"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/julian"
 )
 
 // These operations bring a stored value into a form that the other kernels compare and compute with rightly.
@@ -77,49 +77,41 @@ func numberer() operation {
 	})
 }
 
-// OldTimes says which timestamps before 1900 Proleptic converts. It fails at the others.
+// OldTimes says what Proleptic does with a timestamp before 1900. It is the name of the julian.Zone in which that was written, or one of these.
 type OldTimes string
 
-// These go by what is known of the offset that the writer's zone had then.
+// With these it fails.
 const (
-	NoOldTimes       OldTimes = ""
-	AllOldTimes      OldTimes = "all"       // It is 0.
-	MidMonthOldTimes OldTimes = "mid-month" // It is not known, but only the month is wanted.
-	NothingOld       OldTimes = "nothing"   // The value is already proleptic, and is to pass for a LEGACY one. An old date fails too.
+	NoOldTimes OldTimes = ""
+	NothingOld OldTimes = "nothing" // The value is already proleptic, and is to pass for a LEGACY one. An old date fails too.
 )
-
-// offsetDoubt is how far Spark's two offsets for a zone can differ. Some zones have crossed the date line.
-const offsetDoubt = 26 * time.Hour
 
 // Proleptic returns a value with the dates and timestamps of Spark's LEGACY calendar as Spark reads them.
 func Proleptic(e *Expr, old OldTimes) *Expr {
 	return &Expr{Op: OpProleptic, Type: e.Type, Args: []*Expr{e}, Text: string(old)}
 }
 
-// From these days on the calendars agree: 1582-10-15 for a date, and 1900-01-01 for a timestamp.
-const firstAgreedDate, firstAgreedTimestamp = -141427, -25567
-
 func isOld(x int64, k Kind) bool {
 	if k == Date {
-		return x < firstAgreedDate
+		return x < julian.FirstAgreedDate
 	}
-	return x < firstAgreedTimestamp*ticksInDay(k)
+	return x < julian.FirstAgreedTimestamp*ticksInDay(k)
 }
 
 //go:noinline
 func toProleptic(t Type, old OldTimes, arg kernel) kernel {
-	out := newVector(t)
+	out, zone := newVector(t), julian.Named(string(old))
 	return func(columns []columnar.Column, rows []int32) *vector {
 		out.clear()
 		out.append(arg(columns, rows))
-		rebase(out, old)
+		rebase(out, old, zone)
 		return out
 	}
 }
 
-func rebase(v *vector, old OldTimes) {
+func rebase(v *vector, old OldTimes, zone *julian.Zone) {
 	for _, child := range v.children {
-		rebase(child, old)
+		rebase(child, old, zone)
 	}
 	if !v.kind.hasDate() {
 		return
@@ -128,31 +120,17 @@ func rebase(v *vector, old OldTimes) {
 		switch x := v.ints[i]; {
 		case !isOld(x, v.kind):
 		case old == NothingOld:
-			fail("a computed date or timestamp is too old to be used beside timestamps that Spark wrote in its LEGACY calendar outside UTC: have Spark write those as CORRECTED")
+			fail("a computed date or timestamp is too old to be used beside timestamps that Spark wrote in its LEGACY calendar, and that cannot be converted: have Spark write those as CORRECTED")
 		case v.kind == Date:
-			v.ints[i] = fromJulian(x)
+			v.ints[i] = julian.Day(x)
+		case zone == nil:
+			fail("a timestamp before 1900 is in Spark's LEGACY calendar, and its zone is not known or its struct mixes calendars: have Spark write it as CORRECTED")
 		default:
-			v.ints[i] = rebaseTime(x, v.kind, old)
+			inSecond := ticksInDay(v.kind) / secondsInDay
+			second, rest := floorDivide(x, inSecond)
+			v.ints[i] = ticks(zone.Second(second), inSecond, rest)
 		}
 	}
-}
-
-func rebaseTime(x int64, k Kind, old OldTimes) int64 {
-	if day, clock := floorDivide(x, ticksInDay(k)); day < firstAgreedDate {
-		x = ticks(fromJulian(day), ticksInDay(k), clock)
-	}
-	if t := civil(x, k); old == NoOldTimes || old == MidMonthOldTimes && t.Add(-offsetDoubt).Month() != t.Add(offsetDoubt).Month() {
-		fail("a timestamp before 1900 is in Spark's LEGACY calendar, and the result depends on Spark's own table of time zones: have Spark write it as CORRECTED")
-	}
-	return x
-}
-
-// fromJulian returns the day that has the same year, month and day in the Gregorian calendar as another has in the Julian.
-func fromJulian(day int64) int64 {
-	const marchOfYearZero, daysInFourYears = -719470, 4*365 + 1
-	cycles, rest := floorDivide(day-marchOfYearZero, daysInFourYears)
-	years := min(rest/365, 3) // A leap day ends the fourth.
-	return time.Date(int(4*cycles+years), time.March, int(1+rest-365*years), 0, 0, 0, 0, time.UTC).Unix() / secondsInDay
 }
 
 // A Constant says what the meaning of an expression that reads no column depends on.

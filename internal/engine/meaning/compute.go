@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
@@ -196,9 +195,6 @@ func Cast(e *expr.Expr, to expr.Type) (*expr.Expr, error) {
 
 // Extract is expr.Extract.
 func Extract(name string, e *expr.Expr) (*expr.Expr, error) {
-	if c := Of(e); c.HasLegacyTimes() && !c.HasLegacyTimesInUTC() && slices.Contains([]string{"year", "quarter", "month"}, strings.ToLower(name)) {
-		return expr.Extract(name, expr.Proleptic(e, expr.MidMonthOldTimes))
-	}
 	return expr.Extract(name, proleptic(e))
 }
 

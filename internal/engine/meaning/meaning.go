@@ -103,8 +103,8 @@ func proleptic(e *expr.Expr) *expr.Expr {
 	switch {
 	case !c.HasLegacyCalendar():
 		return e
-	case c.HasLegacyTimesInUTC():
-		return with(expr.Proleptic(e, expr.AllOldTimes), c.Proleptic())
+	case c.LegacyZone() != "":
+		return with(expr.Proleptic(e, expr.OldTimes(c.LegacyZone())), c.Proleptic())
 	case e.Type.Kind == expr.Date || e.Type.Children != nil:
 		return with(expr.Proleptic(e, expr.NoOldTimes), c.Proleptic())
 	}
