@@ -54,7 +54,7 @@ def test_a_duration_that_was_converted_by_hand_is_not_converted_again(query):
         run("SELECT k FROM t WHERE ms < s * 2")
 
 
-def test_a_sum_of_durations_that_may_not_fit_is_a_number():
+def test_a_sum_of_durations_that_does_not_fit_is_a_number():
     pq.write_table(pa.table({"wait": pa.array([2**62] * 4, pa.duration("ns"))}), "t.parquet")
     as_in_duckdb("SELECT sum(wait) / 1e9 FROM t HAVING sum(wait) > max(wait)")
     as_in_duckdb("SELECT sum(wait), sum(wait) // count(*), sum(wait // 8) * 8, sum(wait // 4) + sum(wait // 4) FROM t")
@@ -62,10 +62,21 @@ def test_a_sum_of_durations_that_may_not_fit_is_a_number():
     assert answer("SELECT sum(wait) // 4 FROM t") == answer("SELECT sum(wait) // count(*) FROM t") == [2**62]  # with no unit
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="docs/known-issues.md")
-def test_gap_for_a_sum_of_durations_that_a_join_multiplies():
+def test_a_sum_of_durations_is_a_duration_just_if_all_fit():
     pq.write_table(pa.table({"k": [1] * 16, "wait": pa.array([2**56] * 16, pa.duration("ns"))}), "t.parquet")
     as_in_duckdb("SELECT sum(a.wait) FROM t a JOIN t b USING (k)")
+    waits = pa.array([2**62, 2**62 - 1, -(2**62), -(2**62) - 1, 5, None], pa.duration("ns"))
+    pq.write_table(pa.table({"k": [1, 1, 2, 2, 3, 4], "wait": waits}), "t.parquet")
+    for most, stored in (0, waits.type), (1, waits.type), (4, pa.decimal128(38)):
+        query = f"SELECT k, sum(wait) AS total, max(wait) AS longest, 'x' AS p FROM t WHERE k <= {most} GROUP BY k ORDER BY 2"
+        wanted = duckdb.sql(f"WITH t AS (FROM 't.parquet') {query}").fetchall()
+        for n, flags in enumerate([{}, {"partition_by": "p"}]):
+            files = lockstep.sql(query, tables={"t": "t.parquet"}, out=f"sums-{most}-{n}", **flags, **QUIET).files()
+            assert duckdb.read_parquet(files, hive_partitioning=True).fetchall() == wanted
+            assert all(pq.read_schema(file).types[1:3] == [stored, waits.type] for file in files)
+    table = DeltaTable.create("table", pa.schema({"total": pa.int64()}))
+    lockstep.sql("SELECT sum(wait) AS total FROM t", tables={"t": "t.parquet"}, out=table, **QUIET)
+    assert table.to_pyarrow_table()["total"].to_pylist() == [3]
 
 
 def test_a_constant_may_outgrow_the_type_that_the_writer_noted():

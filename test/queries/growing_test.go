@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lockstep/locksteptest"
+	"lockstep/test/duck"
 	"lockstep/test/queries"
 )
 
@@ -78,6 +79,25 @@ func TestALimitStopsAJoinFromMakingMorePairs(t *testing.T) {
 			"JOIN t b USING (c) WHERE (a.k + b.k) % 1000 = 1",
 		} {
 			j.answers(t, "SELECT count(*) FROM (SELECT x, y FROM (SELECT a.k x, b.k y FROM t a "+join+" LIMIT 5000) WHERE x + y >= 0 GROUP BY ALL)", "SELECT 5000")
+		}
+	})
+}
+
+func TestALimitCutsShortAJoinWhosePairsGoOnToAnother(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT i AS k, 1 AS c FROM range(300000) _(i)", "s": "SELECT i AS k, 1 AS c FROM range(1500) _(i)"}, func(j judge) {
+		const pairs = "SELECT a.k x, b.k y, d.k z FROM t a JOIN t b USING (c) "
+		for rows, want := range map[string]int{
+			pairs + "LEFT JOIN t d ON d.k = (a.k + b.k) // 2": 5000,
+			pairs + "JOIN t d ON d.k = (a.k + b.k) // 2":      5000,
+			// These need all the pairs.
+			"SELECT a.k x, b.k y, d.k z FROM s a JOIN s b USING (c) JOIN s d ON d.k = (a.k + b.k) // 2 AND d.k % 1499 = 0": 4,
+			"SELECT k x, k y, k z FROM s ANTI JOIN (SELECT a.k + b.k k FROM s a JOIN s b USING (c)) u USING (k)":           0,
+		} {
+			text := "SELECT count(*) n FROM (SELECT DISTINCT * FROM (" + rows + " LIMIT 5000) WHERE z = (x + y) // 2)"
+			job := j.start(t, text, locksteptest.Options{Ranks: 2, Memory: 96 << 20})
+			_, err := job.Wait()
+			must(t, err)
+			must(t, j.checkOutput(queries.Query{Text: fmt.Sprintf("SELECT %d::BIGINT n", want)}, "FROM "+duck.Table(job.Out)))
 		}
 	})
 }

@@ -115,14 +115,27 @@ func TestJSONStaysJSONUntilItMeetsAnotherString(t *testing.T) {
 	})
 }
 
-// See journal/bugs/keys-fail-that-duckdb-skips.md.
-func TestGapAKeyIsComputedThoughTheOtherSideHasNoRows(t *testing.T) {
-	withTables(t, map[string]string{"t": "SELECT (2147483647 - i)::INT AS n FROM range(3000) _(i)", "u": "SELECT i::INT AS k FROM range(9) _(i)"}, func(j judge) {
-		const text = "SELECT n FROM t SEMI JOIN (SELECT k FROM u WHERE k * k = 2) u ON n + 1 = k"
-		_, err := j.start(t, text, locksteptest.Options{Ranks: 1}).Wait()
-		if err == nil || !badConstant.MatchString(err.Error()) || j.fails(text) {
-			t.Errorf("this bug no longer shows as it did, so change the known issues: %v", err)
+func TestAKeyIsNotComputedIfTheOtherSideHasNoRows(t *testing.T) {
+	withTables(t, map[string]string{
+		"t": "SELECT (2147483647 - i)::INT AS n FROM range(3000) _(i)", "u": "SELECT i::INT AS k FROM range(9) _(i)", "none": "SELECT 1 AS k LIMIT 0",
+	}, func(j judge) {
+		for _, other := range []string{"none", "(SELECT k FROM u WHERE k * k = 2)", "(SELECT k FROM u JOIN t ON k = n)"} {
+			for _, kind := range []string{"SEMI", "ANTI", "INNER", "FULL"} {
+				text := fmt.Sprintf("SELECT n FROM t %s JOIN %s o ON ", kind, other)
+				j.answers(t, text+"n + 1 = k + 1", text+"n = k")
+			}
 		}
-		t.Log("expected failure:", err)
+	})
+}
+
+// A sum of floats has the same bits however it is made. Which of 0 and -0 stands for a group depends on the order of its rows.
+func TestBothHalvesOfAFullJoinWithAConditionSeeTheSameGroups(t *testing.T) {
+	withTables(t, map[string]string{
+		"t": "SELECT hash(i) % 20000 AS k, if(hash(i, 1) % 2 = 0, '0', '-0')::DOUBLE AS zero, exp(hash(i, 2) % 60) AS x FROM range(300000) _(i)",
+	}, func(j judge) {
+		const groups = "(SELECT k, zero::VARCHAR AS z, sum(x) AS total FROM t GROUP BY k, zero)"
+		for _, condition := range []string{"a.total = b.total", "a.z = b.z"} {
+			j.answers(t, "SELECT count(a.k), count(b.k) FROM "+groups+" a FULL JOIN "+groups+" b ON a.k = b.k AND (a.k + b.k = 1 OR "+condition+")", "SELECT 20000, 20000")
+		}
 	})
 }

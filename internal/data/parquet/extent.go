@@ -102,11 +102,6 @@ func (f *File) MayBeBelow(leaf int, limit int64) bool {
 	return f.extent(leaf).valued && f.extent(leaf).least < limit
 }
 
-// Magnitude returns how far from 0 the footer lets a leaf of signed integers be.
-func (f *File) Magnitude(leaf int) float64 {
-	return max(-float64(f.extent(leaf).least), float64(f.extent(leaf).most))
-}
-
 // IsWithin reports whether the footer shows that a leaf of integers has no value outside of low to high.
 // For an unsigned leaf, low must not be negative.
 func (f *File) IsWithin(leaf int, low, high int64) bool {

@@ -44,7 +44,7 @@ func (c *Column) part(step string) *Column {
 	p := &Column{
 		conflict: c.conflict, large: c.large, padded: true, calendar: c.calendar, files: c.files,
 		arrow: below(c.arrow, step), spark: below(c.spark, step), ordered: below(c.ordered, step), unrounded: below(c.unrounded, step),
-		byArrow: c.byArrow, byNewSpark: c.byNewSpark, sparkVersion: c.sparkVersion, longest: c.longest, mixedTimes: c.mixedTimes,
+		byArrow: c.byArrow, byNewSpark: c.byNewSpark, sparkVersion: c.sparkVersion, mixedTimes: c.mixedTimes,
 	}
 	if c.name != "" {
 		p.name = c.name + step
@@ -149,7 +149,7 @@ func United(a, b *Column, sameType bool) *Column {
 	}
 	both := newColumn(cmp.Or(a.name, b.name))
 	both.widened, both.large, both.byArrow = a.widened || b.widened, a.large || b.large, a.byArrow || b.byArrow
-	both.scale, both.longest, both.mixedTimes = commonScale(a, b), max(a.longest, b.longest), a.mixedTimes || b.mixedTimes
+	both.scale, both.mixedTimes = commonScale(a, b), a.mixedTimes || b.mixedTimes
 	both.sparkHint, both.byNewSpark, both.sparkVersion = a.sparkHint.and(b.sparkHint), a.byNewSpark || b.byNewSpark, max(a.sparkVersion, b.sparkVersion)
 	both.anyUnit, both.anyAge, both.missing = a.anyUnit && b.anyUnit, a.anyAge || b.anyAge, cmp.Or(a.missing, b.missing)
 	seen := map[largePart]bool{}

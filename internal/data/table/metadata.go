@@ -30,8 +30,6 @@ type Column struct {
 	missing float64
 	// anyUnit says that the values count the units of whichever duration they meet.
 	anyUnit bool
-	// longest bounds a duration's integers: see Longest.
-	longest float64
 	// anyAge says that a query computed the dates or times, so that no statistics show whether some are old.
 	anyAge bool
 	// mixedTimes says that it is nested, and has timestamps that its calendar does not hold for.
@@ -211,7 +209,6 @@ func (w *parsedFooter) hasNulls(field int) bool {
 // read takes in what a file says of one of its fields.
 func (c *Column) read(w *parsedFooter, field int) error {
 	c.files, c.large = c.files+1, c.large || w.hasLargeMembers(field)
-	c.longest = max(c.longest, w.longest(field))
 	defer c.noteUnrounded(w, field)
 	if c.last == w.statements {
 		return c.readCalendar(w, field)

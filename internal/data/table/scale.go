@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-
-	"lockstep/internal/data/columnar"
 )
 
 // A duration times 1000 may be a longer one, or the same one in a finer unit, and nothing tells which. So a product or
@@ -25,7 +23,7 @@ func (c *Column) IsScaled() bool { return c.scale != 0 }
 // Plus returns the meaning of a duration's sum with another that is Alike.
 func (c *Column) Plus(other *Column) *Column {
 	sum := *c
-	sum.scale, sum.longest = commonScale(c, other), c.longest+other.longest
+	sum.scale = commonScale(c, other)
 	return &sum
 }
 
@@ -93,23 +91,3 @@ func (c *Column) InAnyUnit() *Column {
 
 // IsInAnyUnit reports whether the meaning came from InAnyUnit.
 func (c *Column) IsInAnyUnit() bool { return c.anyUnit }
-
-// Longest returns how far from 0 a duration's integers can be, by the footers. It is NaN if that is not known.
-func (c *Column) Longest() float64 { return c.longest }
-
-// WithLongest returns the meaning of such durations that reach so far.
-func (c *Column) WithLongest(longest float64) *Column {
-	longer := *c
-	longer.longest = longest
-	return &longer
-}
-
-// longest bounds those of a field's leaves that could be durations.
-func (w *parsedFooter) longest(field int) (longest float64) {
-	for i := w.Schema.Fields[field].First; i < w.Schema.Fields[field].End; i++ {
-		if w.Schema.Leaves[i].Kind == columnar.Int {
-			longest = max(longest, w.Magnitude(i))
-		}
-	}
-	return longest
-}

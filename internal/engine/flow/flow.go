@@ -9,6 +9,7 @@
 //	cut.go       rewrites the tree until a part of it is one step
 //	assemble.go  that part as a Step
 //	lower.go     groups, sorts and some joins, in terms of simpler nodes
+//	either.go    choices that wait for a count of rows
 //	sample.go    the samples of a sort
 //	divide.go    spilling: a set that does not fit, in terms of smaller ones
 //	partitions.go  sorts that bring the output's partitions together
@@ -66,8 +67,8 @@ func New(root *Node, tables int, room Room) (*Query, error) {
 	return q, q.advance(room)
 }
 
-// adopt copies a tree, and spools the nodes that it has twice. So it does with two kinds that lowerCondition may copy:
-// a limit, since the copy might pick other rows, and a join that copies its own inputs, since a chain of those would double at each.
+// adopt copies a tree, and spools the nodes that it has twice. So it does with some that lowerCondition may copy. The copy of a limit might
+// pick other rows, and that of groups the other of 0 and -0. A chain of joins that copy their own inputs would double at each.
 func (q *Query) adopt(root *Node) *Node {
 	copies := map[*Node]*Node{}
 	var visit func(n *Node, copied bool) *Node
@@ -83,7 +84,7 @@ func (q *Query) adopt(root *Node) *Node {
 		for _, in := range n.Inputs {
 			c.Inputs = append(c.Inputs, visit(in, copied || n.needsSwap()))
 		}
-		if copied && (n.Sort != nil && n.Sort.Limit != nil || n.needsTwoJoins()) {
+		if copied && (n.Sort != nil && n.Sort.Limit != nil || n.Aggregate != nil || n.needsTwoJoins()) {
 			q.spool(c)
 		}
 		return c
@@ -214,10 +215,15 @@ func (q *Query) sorted(n *Node) bool {
 		return t.Sink.Ordered
 	case n.Sort != nil && len(n.Sort.Keys) > 0, n.Gather != nil && n.Gather.Operator.Sort != nil:
 		return true
-	case n.Sort != nil, n.Each != nil, n.Map != nil && (n.Map.Project != nil || n.Map.Compute != nil || n.Map.Filter != nil):
+	case n.Sort != nil, n.Each != nil, n.Map != nil && keepsOrder(n.Map):
 		return q.sorted(n.Inputs[0])
 	}
 	return false
+}
+
+// keepsOrder reports whether an operator takes each row by itself, and so keeps their order.
+func keepsOrder(o *plan.Operator) bool {
+	return o.Project != nil || o.Compute != nil || o.Filter != nil
 }
 
 func upTo(n int) []int {

@@ -62,6 +62,9 @@ func (c *cutter) lowerAggregate(n *Node) {
 // lowerSort has a few rows sorted by one rank. Many are sampled first, and placed by that. A limit is a scan of a spool's first rows.
 func (c *cutter) lowerSort(n *Node) {
 	order, in := n.Sort, n.Inputs[0]
+	if len(order.Keys) == 0 && c.tryFewerPairs(n) {
+		return
+	}
 	// A Top without keys costs nothing, so it is there whatever the estimate.
 	if limit, keyed := order.Limit, len(order.Keys) > 0; limit != nil && (keyed && in.Rows > float64(*limit)*float64(c.Ranks) || !keyed && !c.sorted(in)) {
 		*in = Node{Schema: in.Schema, Size: Size{min(float64(*limit)*float64(c.Ranks), in.Rows), in.RowBytes}, Inputs: []*Node{new(*in)}, Map: &plan.Operator{Top: order}}

@@ -11,7 +11,7 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// A Node says how some rows are made. It has exactly one of the fields from Scan to Each.
+// A Node says how some rows are made. It has exactly one of the fields from Scan to Either.
 type Node struct {
 	// Schema is that of its rows. It has at least one field.
 	Schema []byte
@@ -36,6 +36,8 @@ type Node struct {
 	Gather *Gather `json:",omitempty"`
 	// Each is the union of what its one input gives for each of some parts of the spools that the input's own inputs scan.
 	Each *plan.Range `json:",omitempty"`
+	// Either has three inputs. It gives the rows of the second if the first has at least so many, and otherwise those of the third.
+	Either *int64 `json:",omitempty"`
 	// Holding is what is known of the set that it needs.
 	Holding Holding `json:",omitzero"`
 }
@@ -55,6 +57,8 @@ type Holding struct {
 	Lopsided bool `json:",omitempty"`
 	// Samplings counts how often the rows of a sort have been sampled again.
 	Samplings int `json:",omitempty"`
+	// Tried is how many pairs of a join have been too few for a limit.
+	Tried float64 `json:",omitempty"`
 }
 
 // A Verdict says where a set has not found room. Each implies those before it.

@@ -169,7 +169,7 @@ func factor(e *expr.Expr) float64 {
 }
 
 // like returns a number as a duration in the units of another. A whole number also gets its width, without which no reader would take it for one.
-// A sum keeps its 128 bits until it is written: see Describable.
+// A sum keeps its 128 bits until it is written: see Narrowed.
 func like(span, number *expr.Expr) *expr.Expr {
 	if number.Type.IsInteger() && number.Type.Kind != expr.HugeInt && span.Type.IsInteger() && !Of(span).IsScaled() {
 		number = must(expr.Cast(number, span.Type))
@@ -199,8 +199,7 @@ func Extract(name string, e *expr.Expr) (*expr.Expr, error) {
 }
 
 // Aggregate is expr.NewAggregate. The aggregate's value is what result makes of its column.
-// Rows is how many the query's tables have.
-func Aggregate(op expr.Op, arg, filter *expr.Expr, rows int64) (a *expr.Aggregate, result func(column *expr.Expr) *expr.Expr, err error) {
+func Aggregate(op expr.Op, arg, filter *expr.Expr) (a *expr.Aggregate, result func(column *expr.Expr) *expr.Expr, err error) {
 	stored := arg
 	switch {
 	case arg == nil || op == "count":
@@ -213,9 +212,6 @@ func Aggregate(op expr.Op, arg, filter *expr.Expr, rows int64) (a *expr.Aggregat
 		stored, result = values[0], func(e *expr.Expr) *expr.Expr { return with(restore(e), Of(arg).Chosen()) }
 	case Of(arg).IsCoded():
 		return nil, nil, coded(Of(arg))
-	case isSpan(arg) && op == "sum":
-		total := with(arg, Of(arg).WithLongest(Of(arg).Longest()*float64(rows)))
-		result = func(e *expr.Expr) *expr.Expr { return like(total, e) }
 	case isSpan(arg):
 		result = func(e *expr.Expr) *expr.Expr { return like(arg, e) }
 	default:

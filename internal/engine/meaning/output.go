@@ -3,6 +3,7 @@ package meaning
 import (
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -20,11 +21,8 @@ func Describable(columns []*expr.Expr, fields []columnar.Field) {
 		if widths := Of(e).LostWidths(schema); slices.Max(widths) > 0 {
 			e = expr.Column(e.Index, withWidths(e.Type, &widths).WithMeaning(Of(e)))
 		}
-		if Of(e).IsScaled() { // The factor may have changed its unit.
+		if Of(e).IsScaled() || isSum(e) { // A factor may have changed its unit. For sums, see Narrowed.
 			e = with(e, table.Plain)
-		}
-		if isSpan(e) && e.Type.Kind == expr.HugeInt {
-			e = narrowed(e)
 		}
 		// A footer's calendar for INT96 holds only for what is still stored so.
 		if Of(e).HasLegacyInt96() && !slices.ContainsFunc(schema.Leaves, func(l columnar.Leaf) bool { return l.Physical == format.Int96 }) {
@@ -58,16 +56,21 @@ func inFootersCalendar(columns []*expr.Expr) []*expr.Expr {
 	})
 }
 
-// narrowed returns a sum of durations in the width that readers take for a duration. If it may not fit, it is a number of its units, as in DuckDB.
-func narrowed(sum *expr.Expr) *expr.Expr {
-	width, limit := expr.BigInt, float64(math.MaxInt64)
-	if Of(sum).Unit() == 0 { // Spark's months
+// isSum reports whether e is a duration of 128 bits.
+func isSum(e *expr.Expr) bool { return isSpan(e) && !Of(e).IsScaled() && e.Type.Kind == expr.HugeInt }
+
+// Narrowed returns a sum of durations in the width that readers take for a duration, and the condition under which
+// it does not fit. For any other column it returns nil.
+func Narrowed(e *expr.Expr) (narrow, misfit *expr.Expr) {
+	if !isSum(e) {
+		return nil, nil
+	}
+	width, limit := expr.BigInt, int64(math.MaxInt64)
+	if Of(e).Unit() == 0 { // Spark's months
 		width, limit = expr.Integer, math.MaxInt32
 	}
-	if Of(sum).Longest() < limit {
-		return with(must(expr.Cast(sum, expr.Type{Kind: width})), Of(sum))
-	}
-	return with(sum, table.Plain)
+	misfit = must(expr.Call(expr.OpGreater, must(expr.Call("abs", e)), must(expr.Number(strconv.FormatInt(limit, 10)))))
+	return with(must(expr.Cast(e, expr.Type{Kind: width})), Of(e)), misfit
 }
 
 // withWidths takes a width for each leaf of t, and gives it to that leaf unless it is 0.

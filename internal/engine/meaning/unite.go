@@ -154,7 +154,7 @@ func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
 				return nil, err
 			}
 		}
-		values[i] = with(v, finest.Loosened().WithLongest(c.Longest()*float64(c.Unit()/finest.Unit())))
+		values[i] = with(v, finest.Loosened())
 		if c.IsScaled() {
 			values[i] = with(v, Of(values[i]).Scaled(math.NaN()))
 		}
@@ -169,7 +169,7 @@ func countingUnits(values []*expr.Expr) []*expr.Expr {
 		if i < 0 || !hasSay(v) || !isInAnyUnit(v) || v.Type.Kind == expr.Varchar {
 			return v
 		}
-		return with(v, Of(values[i]).Loosened().WithLongest(math.NaN()))
+		return with(v, Of(values[i]).Loosened())
 	})
 }
 

@@ -13,12 +13,14 @@ package optimize
 
 import (
 	"fmt"
+	"slices"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/meaning"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/sql"
 )
 
@@ -29,6 +31,13 @@ type Result struct {
 	Scans []*Scan
 	// Meanings has one for each field of the output.
 	Meanings []*table.Column
+	Wider    *Wider
+}
+
+// Wider is the planner's.
+type Wider struct {
+	Misfit  *expr.Expr
+	Columns []*table.Column
 }
 
 // A Scan is one use of a table. Fields are numbered as in the whole table.
@@ -120,10 +129,29 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 		fields[i].Name = q.Names[i]
 		output[i] = expr.Column(output[i].Index, c.Type)
 	}
+	meant := slices.Clone(output)
 	meaning.Describable(output, fields)
 	result.Meanings = mapped(output, meaning.Of)
 	result.Root = o.reshape(rows, output, fields).Node
+	result.narrowSums(meant)
 	return result, nil
+}
+
+// narrowSums has the output's sums of durations written as durations, if they all turn out to fit.
+func (r *Result) narrowSums(meant []*expr.Expr) {
+	wide := must(columnar.ParseSchema(r.Root.Schema))
+	fields, meanings := slices.Clone(wide.Fields), slices.Clone(r.Meanings)
+	var values, misfits []*expr.Expr
+	for i, t := range expr.TypesOf(wide) {
+		values = append(values, expr.Column(i, t))
+		if narrow, misfit := meaning.Narrowed(expr.Column(i, meant[i].Type)); narrow != nil {
+			values[i], fields[i], meanings[i], misfits = narrow, narrow.Type.Field(fields[i].Name), meaning.Of(narrow), append(misfits, misfit)
+		}
+	}
+	if misfits != nil {
+		r.Wider, r.Meanings = &Wider{test(expr.OpOr, misfits...), r.Meanings}, meanings
+		r.Root = &flow.Node{Schema: columnar.SchemaOf(fields...).Marshal(), Size: r.Root.Size, Inputs: []*flow.Node{r.Root}, Map: &plan.Operator{Compute: values}}
+	}
 }
 
 // A refusal is the panic that ends Plan with an error.

@@ -17,8 +17,6 @@ type binder struct {
 
 	columns        int // how many have been numbered
 	sources, terms int // so far, for the limits
-
-	rows int64 // of the tables so far, counting every use
 }
 
 func newBinder(tables map[string]Table) *binder {

@@ -62,7 +62,6 @@ func (b *binder) table(s *source, env environment) relation {
 	}
 	scan, names := &Scan{Table: all[found[0]]}, []string{}
 	given := b.tables[scan.Table]
-	b.rows += given.Rows
 	for i, t := range given.Types {
 		scan.Out, names = append(scan.Out, b.newColumn(t)), append(names, given.Schema.Fields[i].Name)
 	}

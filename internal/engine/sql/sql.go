@@ -60,7 +60,6 @@ func Parse(text string) (_ *Statement, err error) {
 type Table struct {
 	Schema *columnar.Schema
 	Types  []expr.Type
-	Rows   int64
 }
 
 // Bind is BindTables for tables whose values mean no more than their schemas say.

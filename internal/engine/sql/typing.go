@@ -62,7 +62,7 @@ func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
 	if t.distinct {
 		arg = groupKey(t.at, arg)
 	}
-	a, result, err := meaning.Aggregate(expr.Op(t.text), arg, filter, b.rows)
+	a, result, err := meaning.Aggregate(expr.Op(t.text), arg, filter)
 	check(t.at, err)
 	value := result(b.add(g, Call{a, t.distinct}))
 	if filter != nil || g.groups == nil { // It may be of no rows.

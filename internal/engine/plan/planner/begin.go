@@ -40,7 +40,7 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 		}
 	}
 	j.Reaches, err = watchInputs(s, sources, q.PartitionBy)
-	if err := cmp.Or(q.check(s.Ranks), err, j.describeOutput(ctx, q), checkWidth(q.Tables, s.Memory)); err != nil {
+	if err := cmp.Or(q.check(s.Ranks), err, j.describeOutputs(ctx, q), checkWidth(q.Tables, s.Memory)); err != nil {
 		return nil, nil, err
 	}
 	if j.Setting.Footers, err = fitFooters(q.Tables, s.Memory); err != nil {
@@ -52,6 +52,9 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 			return nil, nil, err
 		}
 		q.Root = q.Root.SortedFirstBy(keys)
+	}
+	if q.Wider != nil {
+		q.Root = q.Root.Unless(q.Wider.Misfit)
 	}
 	if j.Mirror, err = exactjson.Marshal(q.Mirror); err != nil {
 		return nil, nil, err
@@ -79,13 +82,21 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 	return j, q.Root, looks.Wait()
 }
 
+func (j *job) describeOutputs(ctx context.Context, q *Query) error {
+	err := j.describeOutput(ctx, q, &j.Setting.Output)
+	if err != nil || q.Wider == nil {
+		return err
+	}
+	return j.describeOutput(ctx, &Query{Options: q.Options, Root: q.Root.Inputs[0], Columns: q.Wider.Columns}, &j.Wider)
+}
+
 // describeOutput checks the output's partition columns, and settles the metadata under which its values mean what they did.
-func (j *job) describeOutput(ctx context.Context, q *Query) error {
+func (j *job) describeOutput(ctx context.Context, q *Query, out *output) error {
 	schema, err := columnar.ParseSchema(q.Root.Schema)
 	if err != nil {
 		return err
 	}
-	if j.Setting.Output.Schema = q.Root.Schema; q.Into != "" {
+	if out.Schema = q.Root.Schema; q.Into != "" {
 		return checkFit(schema, q)
 	}
 	files, err := hive.NewLayout(schema, q.PartitionBy)
@@ -101,7 +112,7 @@ func (j *job) describeOutput(ctx context.Context, q *Query) error {
 		return err
 	}
 	for _, leaf := range unrounded {
-		j.Setting.Output.Unrounded = append(j.Setting.Output.Unrounded, plan.Unrounded(leaf))
+		out.Unrounded = append(out.Unrounded, plan.Unrounded(leaf))
 	}
 	inPath := map[string]*table.Column{}
 	for _, i := range files.InPath {
@@ -115,9 +126,9 @@ func (j *job) describeOutput(ctx context.Context, q *Query) error {
 		stored = append(stored, columns[i])
 	}
 	j.plan.Notes["partition_columns"] = files.Columns()
-	if j.Setting.Output.Metadata, err = table.Metadata(files.Stored, stored); err != nil {
+	if out.Metadata, err = table.Metadata(files.Stored, stored); err != nil {
 		return err
 	}
-	table.NotePartitions(j.Setting.Output.Metadata, inPath)
+	table.NotePartitions(out.Metadata, inPath)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/skew"
 )
@@ -26,6 +27,13 @@ type Query struct {
 	Tables []*Table
 	// Columns says what the values of each of Root's fields mean. One that is nil adds nothing to the type.
 	Columns []*table.Column
+	Wider   *Wider // or nil
+}
+
+// Wider says that the Root is a Map which narrows some values. If Misfit is true of any row of its input, that input is written in its place.
+type Wider struct {
+	Misfit  *expr.Expr
+	Columns []*table.Column // of that input
 }
 
 // Options are the fields of Args that any query has.

@@ -61,6 +61,8 @@ type job struct {
 	Step *step
 	// Mirror is the encoded Query.Mirror, until a step is given up.
 	Mirror []byte
+	// Wider is the output of a Query.Wider, in case the flow chooses that.
+	Wider output
 
 	// Reaches are the inputs' globs that go through the output's location.
 	Reaches []table.Reach

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -57,6 +58,9 @@ func (j *job) link(p *step, spec *flow.Step) {
 // beginStep makes the flow's step the job's. It opens the spools that the step reads, and draws its pilot samples.
 func (j *job) beginStep(ctx context.Context) error {
 	spec, last := j.spec(), j.Step
+	if j.Wider.Schema != nil && spec.Spool == nil && bytes.Equal(spec.Schema, j.Wider.Schema) {
+		j.Setting.Output, j.Wider = j.Wider, output{}
+	}
 	p := &step{Spools: map[int]*Table{}, Kept: map[int]keptSet{}, After: j.Setting.saved.Round}
 	p.Pace.Slowdown = cmp.Or(j.Totals.Speeds[spec.Label].Slowdown, firstSlowdown)
 	if last != nil {

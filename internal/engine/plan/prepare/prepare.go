@@ -68,7 +68,7 @@ func bind(ctx context.Context, s *lockstep.Saved) (*request, error) {
 	described := map[string]sql.Table{}
 	for i, name := range r.names {
 		r.tables[name], r.schemas[name] = opened[i], opened[i].Schema
-		described[name] = sql.Table{Schema: opened[i].Schema, Types: meaning.TypesOf(ctx, opened[i]), Rows: opened[i].Rows}
+		described[name] = sql.Table{Schema: opened[i].Schema, Types: meaning.TypesOf(ctx, opened[i])}
 	}
 	r.bound, err = r.statement.BindTables(described)
 	return r, err
@@ -110,7 +110,7 @@ func prepare(ctx context.Context, s *lockstep.Saved) (*planner.Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &planner.Query{Root: planned.Root, Columns: planned.Meanings, Options: planner.Options{
+	q := &planner.Query{Root: planned.Root, Columns: planned.Meanings, Wider: (*planner.Wider)(planned.Wider), Options: planner.Options{
 		PartitionBy: r.PartitionBy, Plan: r.Plan, Codec: r.Codec, PlainEncoding: r.PlainEncoding, AnyOrder: r.AnyOrder, MinRounds: r.MinRounds, Compress: r.Compress,
 		Into: r.Into,
 	}}
