@@ -21,7 +21,8 @@ func genCommand() *cobra.Command {
 		Use:   "gen",
 		Short: "Generate tables to join",
 		Long: `Writes two Parquet tables, OUT/variants and OUT/samples. The same seed gives the
-same rows. With --workers, they do the writing. The workloads are:
+same rows. With --workers, they do the writing. If it is interrupted, the same
+command finishes the tables. The workloads are:
 
   nightly    unsorted rows that hardly compress; join on sample_id
   annotated  calls sorted by position, with a wide annotation; join on sample_id
@@ -31,10 +32,16 @@ same rows. With --workers, they do the writing. The workloads are:
   lockstep gen --out data --variants 20000000 --samples 3000000 --workload alleles --keys half --seed 7`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !cmd.Flags().Changed("seed") {
-				spec.Seed = uint64(rand.Uint32())
-			}
 			spec.Out = store.Absolute(spec.Out)
+			if !cmd.Flags().Changed("seed") {
+				begun, err := spec.Unfinished(cmd.Context())
+				if err != nil {
+					return refusal{err}
+				}
+				if spec.Seed = uint64(rand.Uint32()); begun != nil {
+					spec.Seed = begun.Seed
+				}
+			}
 			if err := spec.Check(cmd.Context()); err != nil {
 				return refusal{err}
 			}

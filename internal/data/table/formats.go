@@ -40,6 +40,9 @@ const uuid = `[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}`
 
 const hadoopsWork = "_temporary"
 
+// GensWork is the directory that a table has until `lockstep gen` has written all of it.
+const GensWork = "_generating"
+
 var re = regexp.MustCompile
 
 // inTable matches the URL of a file that a job wrote for the Python package to commit to a Delta or an Iceberg table.
@@ -62,6 +65,7 @@ var layouts = []layout{
 	// A task's files can appear before its job has finished, which then removes this directory. A _SUCCESS beside it may be an earlier job's.
 	{what: "the output of a Spark or Hadoop job that has not finished", advice: "by its _temporary/: wait for that job, or undo and repeat it, or remove _temporary/ to read what it has written",
 		log: hadoopsWork, entry: re(``), beside: re(`=|^part-`)},
+	{what: "a table that lockstep gen has not finished", advice: "so wait for that command, or repeat it", log: GensWork, entry: re(``), beside: re(`^part-`)},
 	{what: "a Paimon table", advice: export,
 		log: "snapshot", entry: re(`^snapshot-\d+$`), beside: re(`^bucket-`), file: re(`/bucket-\d+/[^/]*` + uuid + `-\d+\.[^/]*$`)},
 	{what: "a transactional Hive table", advice: export,

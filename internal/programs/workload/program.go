@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -40,9 +41,14 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if saved.Round == 0 {
+		if err := s.begin(ctx, out); err != nil {
+			return nil, err
+		}
+	}
 	done, next := filesOfRound(s.files(), saved.Round+1, saved.Ranks)
 	if len(next) == 0 {
-		return &lockstep.Plan{Commit: true}, s.discardStaged(ctx, out)
+		return &lockstep.Plan{Commit: true}, errors.Join(s.discardStaged(ctx, out), s.finish(ctx, out))
 	}
 	p := &lockstep.Plan{Label: fmt.Sprint("generate ", saved.Round+1), Total: s.Variants + s.Samples}
 	for _, f := range done {

@@ -90,20 +90,7 @@ func (s Spec) Check(ctx context.Context) error {
 	if codecs := []parquet.Codec{parquet.Snappy, parquet.Zstd, parquet.Uncompressed}; s.Codec != "" && !slices.Contains(codecs, s.Codec) {
 		return fmt.Errorf("there is no codec %q: choose from %v", s.Codec, codecs)
 	}
-	out, err := store.Open(ctx, s.Out)
-	if err != nil {
-		return err
-	}
-	for _, t := range s.tables() {
-		found, err := out.List(ctx, t.name+"/")
-		if err != nil {
-			return err
-		}
-		if len(found) > 0 {
-			return fmt.Errorf("%s holds files already: remove it, or choose another place", out.URL(t.name))
-		}
-	}
-	return nil
+	return s.checkPlace(ctx)
 }
 
 // Generate writes both tables from this process, on all of its cores.
@@ -112,7 +99,12 @@ func Generate(ctx context.Context, s Spec) error {
 	if err != nil {
 		return err
 	}
-	err = s.write(ctx, out, s.files(), func(int64) {})
+	if err := s.begin(ctx, out); err != nil {
+		return err
+	}
+	if err = s.write(ctx, out, s.files(), func(int64) {}); err == nil {
+		err = s.finish(ctx, out)
+	}
 	return errors.Join(err, s.discardStaged(context.WithoutCancel(ctx), out))
 }
 
