@@ -81,30 +81,18 @@ func (m *Machine) neverConnected(r wire.Rank) bool {
 	return !h.Registered || needsRoutes && !m.ranks[r].hadRoutes && h.Routes.Missing > 0 && h.Routes.Arrived == 0
 }
 
-// An outage is a time in which a rank could not work, because it lacked the store or kept losing its workers.
-type outage struct{ from, to time.Duration }
-
-// noteOutage adds this moment to a rank's last outage, unless it has worked for some time since, or for a third of a life.
-func (m *Machine) noteOutage(s *rankState, respite time.Duration) {
-	if s.outage.to == 0 || m.now-s.outage.to > min(respite, m.config.Lifetime/3) {
-		s.outage.from = m.now
-	}
-	s.outage.to = m.now
-}
-
-func (m *Machine) noteOutages() {
+// noteFaults finds the ranks that cannot work just now, because they lack the store or have lost their worker.
+func (m *Machine) noteFaults() {
 	for r := range m.ranks {
 		if s := &m.ranks[r]; s.heartbeat.Store.Failure != "" || s.heartbeat.Store.Silent || s.incarnation == 0 && (s.diedYoung || s.launches > 1) {
-			m.noteOutage(s, arrivalGrace)
+			s.faultAt = m.now
 		}
 	}
 }
 
-// wasHeldUp reports whether outages have taken so much of the life of a rank's worker: its own, or those of ranks that the round needs.
-func (m *Machine) wasHeldUp(r wire.Rank, by time.Duration) bool {
-	wasOut := func(s *rankState) bool {
-		return s.outage.to > 0 && s.outage.to-max(s.outage.from, m.ranks[r].arrivedAt) >= by
-	}
+// wasHeldUp reports whether there was such a fault in the life of a rank's worker: of its own, or of ranks that the round needs.
+func (m *Machine) wasHeldUp(r wire.Rank) bool {
+	wasOut := func(s *rankState) bool { return s.faultAt > m.ranks[r].arrivedAt }
 	sound := 0
 	for i := range m.ranks {
 		if !wasOut(&m.ranks[i]) {
@@ -121,11 +109,11 @@ func (m *Machine) replanIfTooLong() {
 	}
 	for r := range wire.Rank(len(m.ranks)) {
 		switch {
-		case !m.outlasted(r), m.neverConnected(r), m.wasHeldUp(r, m.ranks[r].life()/3):
+		case !m.outlasted(r), m.neverConnected(r):
 			continue
 		case m.log.Replans() < maxReplans:
 			m.replan(m.log.Plan, tooLong)
-		case m.wasHeldUp(r, 0): // Only a life without a fault proves that the round cannot fit.
+		case m.wasHeldUp(r): // Only a life without a fault proves that the round cannot fit.
 			continue
 		default:
 			m.fail(fmt.Sprintf("round %d outlasted its workers %d times, as they live for only %v: give them a longer lifetime, "+

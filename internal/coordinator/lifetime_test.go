@@ -128,40 +128,25 @@ func (s harness) liveOn(d time.Duration, contact func(wire.Rank) store.Contact, 
 	}
 }
 
-func TestOnlyLivesInWhichTheRoundCouldRunShowThatItIsTooLong(t *testing.T) {
+func TestOnlyALifeWithoutAFaultFailsARoundAsTooLong(t *testing.T) {
 	for name, c := range map[string]struct {
-		least, replans int
-		cutOff         wire.Rank // how many
-		killedAt       time.Duration
-		fails          bool
+		least    int
+		store    [3]store.Contact
+		killedAt time.Duration
+		fails    bool
 	}{
-		"no fault":                           {replans: maxReplans, fails: true},
-		"all lack the store":                 {cutOff: 3},
-		"one lacks the store":                {cutOff: 1},
+		"no fault":                           {fails: true},
+		"all lack the store":                 {store: [3]store.Contact{unheard(0), unheard(0), unheard(0)}},
+		"one hears nothing of it":            {store: [3]store.Contact{{Silent: true}}},
 		"one keeps dying":                    {killedAt: shortLife / 10},
-		"one dies now and then":              {killedAt: shortLife * 3 / 4, replans: maxReplans},
-		"one that is not needed keeps dying": {killedAt: shortLife / 10, least: 1, replans: maxReplans, fails: true},
+		"one dies now and then":              {killedAt: shortLife * 3 / 4},
+		"one that is not needed keeps dying": {killedAt: shortLife / 10, least: 1, fails: true},
 	} {
 		s := withShortLives(t, 3)
 		s.log.Plan.Least = c.least
-		s.liveOn(10*shortLife, func(r wire.Rank) store.Contact {
-			if r < c.cutOff {
-				return unheard(0)
-			}
-			return idle(0)
-		}, c.killedAt)
-		if s.log.Replans() != c.replans || (s.phase == over) != c.fails || c.fails && !strings.Contains(s.ending(), "outlasted its workers") {
+		s.liveOn(10*shortLife, func(r wire.Rank) store.Contact { return c.store[r] }, c.killedAt)
+		if s.log.Replans() != maxReplans || (s.phase == over) != c.fails || c.fails && !strings.Contains(s.ending(), "outlasted its workers") {
 			t.Errorf("%s: it was planned again %d times, and ends with %q", name, s.log.Replans(), s.ending())
-		}
-	}
-}
-
-func TestASilentStoreExcusesALifeOnlyIfThatLasts(t *testing.T) {
-	for silence, replans := range map[time.Duration]int{time.Second: 1, 10 * time.Second: 0} {
-		s := newEmptyHarness(t, 2)
-		s.liveOn(s.config.Lifetime+time.Second, func(wire.Rank) store.Contact { return store.Contact{Silent: s.now%(10*time.Second) < silence} }, 0)
-		if s.log.Replans() != replans {
-			t.Errorf("with %v of silence in ten, it was planned again %d times", silence, s.log.Replans())
 		}
 	}
 }

@@ -44,7 +44,7 @@ type rankState struct {
 	lastDeath string
 	// diedYoung says that its last worker was lost before its deadline.
 	diedYoung bool
-	outage    outage // the last
+	faultAt   time.Duration // when it last could not work
 	// cutOffFor counts the coordinator's polls that the store has answered while its workers, which may not live that long, did not reach it.
 	cutOffFor int
 	// patience is zero until the rank has lost a worker for being slow.
@@ -424,8 +424,7 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 		s.absent, s.deaths, s.lastDeath, m.hadDeath = true, s.deaths+1, reason, true
 	}
 	if s.diedYoung = !planned && !aged; s.diedYoung {
-		s.cutOffFor = 0
-		m.noteOutage(s, never) // What it did since the last death is lost too.
+		s.cutOffFor, s.faultAt = 0, m.now
 	}
 	redoes := m.phase == running && m.lossCostsRound()
 	// Workers of different ages would each end an attempt in turn, and none would show that the round is too long.

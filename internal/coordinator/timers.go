@@ -73,7 +73,7 @@ func (m *Machine) Tick() {
 		return
 	}
 	m.tendSpares()
-	m.noteOutages()
+	m.noteFaults()
 	m.replanIfTooLong()
 	m.replaceFailed()
 	m.replaceSlow(m.now - m.tickedAt)
