@@ -243,3 +243,9 @@ def test_a_uuid_fits_a_table_s_string():
     lockstep.sql("SELECT * FROM t", tables={"t": ids}, out=table, **SMALL)
     got = [tuple(row.values()) for row in table.to_pyarrow_table().sort_by("k").to_pylist()]
     assert got == ids.select("k, id::VARCHAR, ids::VARCHAR[]").fetchall()
+
+
+def test_pandas_reads_the_output_of_a_column_of_fixed_binaries():
+    frame = pd.DataFrame(K | {"hash": pd.array([b"ab", b"cd"], dtype=pd.ArrowDtype(pa.binary(2)))})
+    lockstep.sql("SELECT * FROM t ORDER BY k", tables={"t": frame}, out="out", **SMALL)
+    assert list(pd.read_parquet("out")["hash"]) == [b"ab", b"cd"]

@@ -204,7 +204,15 @@ def test_a_ratio_of_durations_is_the_same_in_a_table():
 
 @pytest.mark.parametrize(
     "value",
-    ["ms / s, ms / s / 1000", "ms / s * 100", "ms / s / k", "ms / s > 1", "coalesce(ms / s, 0) / 1000", "ms // 1000 + s = ms", "least(ms / 1000, s, ms)"],
+    [
+        "ms / s, ms / s / 1000",
+        "ms / s * 100",
+        "ms / s / k",
+        "ms / s > 1",
+        "coalesce(ms / s, 0) / 1000",
+        "ms // 1000 + s = ms",
+        "least(ms / 1000, s, ms)",
+    ],
 )
 def test_units_that_a_querys_factors_leave_different_are_refused(value):
     write_durations()

@@ -14,8 +14,17 @@ import (
 )
 
 // contradicts reports whether a file's statistics show another value in the column.
-// If the path has a spelling that is not understood, they must show two values.
+// If the file may be Iceberg's, so may its path be, with + for a space and null for NULL.
 func (p PartitionValue) contradicts(footer *parquet.File) bool {
+	icebergs := p
+	if icebergs.Value = strings.ReplaceAll(p.Value, "+", " "); p.Value == "null" {
+		icebergs.Value = nullPartition
+	}
+	return p.differsFrom(footer) && (!hasFieldIDs(footer) || icebergs.differsFrom(footer))
+}
+
+// differsFrom is contradicts for Hive's spelling. If that is not understood, the statistics must show two values.
+func (p PartitionValue) differsFrom(footer *parquet.File) bool {
 	field := footer.Schema.Find(p.Name)
 	leaf := &footer.Schema.Leaves[footer.Schema.Fields[field].First]
 	if !isKnown(&p) && footer.AllNull(field) || footer.Schema.Fields[field].Nested {

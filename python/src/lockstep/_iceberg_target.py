@@ -14,7 +14,7 @@ from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import MetricModeTypes, PrimitiveToPhysicalType, StatsAggregator, compute_statistics_plan
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestFile
 from pyiceberg.partitioning import PartitionField
-from pyiceberg.schema import Schema, make_compatible_name, visit
+from pyiceberg.schema import Schema, index_by_name, make_compatible_name, visit
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.refs import MAIN_BRANCH
 from pyiceberg.table.snapshots import Snapshot, ancestors_of
@@ -61,12 +61,15 @@ class IcebergTarget:
         self._callers.refresh()
 
     def version(self) -> object:
-        return self.version_read(self._table)
+        return self._table.metadata.current_snapshot_id or 0
 
     def version_read(self, table: object) -> object:
-        if isinstance(table, Table) and table.metadata.table_uuid == self._table.metadata.table_uuid:
-            return table.metadata.current_snapshot_id or 0
-        return None
+        if not isinstance(table, Table) or table.metadata.table_uuid != self._table.metadata.table_uuid:
+            return None
+        # A change of schema makes no snapshot, but rows are read by the old names and written by the new.
+        if not index_by_name(table.schema()).items() <= index_by_name(self._table.schema()).items():
+            return "with other columns"
+        return table.metadata.current_snapshot_id or 0
 
     def log(self) -> str:
         return _url(self._table.metadata_location)

@@ -234,9 +234,9 @@ def _without_row_labels(rows: pa.Table) -> pa.Table:
 
 
 def _is_usable(entry: dict[str, Any], schema: pa.Schema) -> bool:
-    """pandas casts a column to the dtype in its entry, though pyarrow may have replaced it, and cannot parse a nested one."""
+    """pandas casts a column to the dtype in its entry, though pyarrow may have replaced it, and cannot parse every one."""
     name = entry.get("field_name", entry["name"])
-    if schema.names.count(name) != 1 or "<" in entry["numpy_type"]:
+    if schema.names.count(name) != 1 or "<" in entry["numpy_type"] or entry["numpy_type"].startswith("fixed_size"):
         return False
     kind = schema.field(name).type
     return bool(entry["pandas_type"] == get_logical_type(kind)) and (_arrow.is_text(kind) or entry["numpy_type"][:3] != "str")

@@ -22,7 +22,7 @@ from lockstep._errors import Failed
 from lockstep._named import WILDCARD, Named, canonical
 
 if TYPE_CHECKING:
-    from lockstep._target import Target
+    from lockstep._target import Shape, Target
     from lockstep._written import Written
 
 ADVICE = "list its files again, or give the table itself in the list's place, with a filter for the rows that are to go"
@@ -84,6 +84,16 @@ class Reading:
             raise Failed(f"the job read {min(gone)}, which has left {name}. {stale}. To start anew, empty the table first")
         if read and (missed := unread or self._missed(read, removed)):
             raise Failed(f"an input has files of {name} but not {min(missed)}, which the commit would remove. {stale}")
+
+    def check_partitions(self, files: Sequence[Written], shape: Shape) -> None:
+        """Raises if the job read the table's files without a partition column that only its log has."""
+        omitted = {column.name for column in shape.columns if column.omitted}
+        for partition, values in zip(shape.partitions, zip(*(file.partition for file in files), strict=True), strict=False):
+            if partition.column in omitted and set(values) == {None} and any(one.among(self._files()) for one in self._plain):
+                raise Failed(
+                    f"the job read files of {self._target.name}, and {partition.column!r} would be NULL in every row, "
+                    "so nothing was committed: give the table itself, since its files lack that column"
+                )
 
     @property
     def has_its_rows(self) -> bool:

@@ -1,0 +1,47 @@
+"""A table's own files, or an older object for it, give its rows whole or not at all."""
+
+import pyarrow as pa
+import pyarrow.dataset
+import pytest
+from lakes import Delta, Iceberg
+from pyiceberg.types import LongType
+
+import lockstep
+
+SMALL = {"workers": 1, "no_namespaces": True}
+ROWS = pa.table({"k": [1, 2, 3, 4], "site": ["Rome", "New York", None, "a+b"]})
+
+
+def copy(table, out, **keywords):
+    return lockstep.sql("SELECT * FROM t", tables={"t": table}, out=out, **SMALL, **keywords)
+
+
+@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
+def test_files_that_lack_their_partition_column_do_not_replace_their_table(mode):
+    lake = Delta()
+    lake.create(ROWS.schema, ["site"])
+    lake.append(ROWS.take([0, 2]))
+    with pytest.raises(lockstep.Failed, match="'site' would be NULL in every row"):
+        copy(pyarrow.dataset.dataset(lake.files()), lake.load(), mode=mode)
+    copy(lake.files(), lake.load(), mode=mode)
+    assert sorted(lake.read().to_pylist(), key=str) == ROWS.take([0, 2]).to_pylist()
+
+
+def test_an_iceberg_table_is_not_overwritten_by_names_that_have_moved():
+    lake, rows = Iceberg(), pa.table({"k": [1], "score": [10]})
+    lake.create(rows.schema).append(rows)
+    stale = lake.load()
+    lake.load().update_schema().add_column("note", LongType()).commit()
+    copy(stale, stale, mode="overwrite")
+    stale = lake.load()
+    lake.load().update_schema().rename_column("score", "old").commit()
+    lake.load().update_schema().add_column("score", LongType()).commit()
+    with pytest.raises(lockstep.Failed, match="has changed since"):
+        copy(stale, stale, mode="overwrite")
+    assert lake.read().to_pylist() == [{"k": 1, "old": 10, "note": None, "score": None}]
+
+
+def test_a_list_of_iceberg_files_may_have_a_space_or_a_null_in_a_partition():
+    lake = Iceberg()
+    lake.create(ROWS.schema, ["site"]).append(ROWS)
+    assert copy(lake.files(), "out").dataset().to_table().sort_by("k").to_pylist() == ROWS.to_pylist()
