@@ -21,7 +21,7 @@ The first version found the partner's fields by the number that are read, and so
 
 ## What is missing
 
-Samples read only stored keys, so a computed one has no estimate and no grids. A struct is read whole for one member. The verifier shares no code with the engine,
+The coordinator's sample reads only stored keys, so a computed one has no estimate. It [got grids later](bugs/computed-hot-key-is-not-spread.md). A struct is read whole for one member. The verifier shares no code with the engine,
 and would need its own evaluator, so it refuses these keys.
 
 ## An independent review

@@ -8,6 +8,9 @@ One worker got all rows of a heavy key if that key was an expression.
 
 **Cause.** Samples read only stored keys, and no structs or lists.
 
-**Open.** No fix has been tried yet.
+**Fix.** The sampling round computes the key for the rows that it draws, after the table's filter. If that fails it leaves those rows out, and the join reports the error.
 
-**Test.** [Its script](../../test/known/testdata/slow/computed-hot-key-is-not-spread.py) is expected to fail. `make known` runs it.
+**Cost.** Such a shuffle has a sampling round, as others do. The coordinator's first sample still sees only stored keys, so a lookup of one round is not sampled for them.
+Nor is a query's join whose input has a `WHERE` or another join. That costs only time.
+
+**Test.** `TestTheHeavyValuesOfComputedKeysAreSpread`.

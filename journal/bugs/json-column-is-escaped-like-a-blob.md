@@ -10,8 +10,10 @@ Used as text, a JSON column had `\x22` for each quote, so `=` and `LIKE` found n
 DuckDB casts the value that a document stands for, and we cast its text. So `2.5` became 3 for DuckDB's 2, and `null`, `true` and `"12"` failed the job. `expr/json.go` now casts the value.
 Refusing those casts would have been shorter, but a column of plain numbers had been exact.
 
-**Still open.** Beside a VARCHAR in `coalesce` or `CASE`, JSON gives VARCHAR, with DuckDB's values, where DuckDB checks the other and gives JSON. A document that is no string cannot be cast to BLOB: DuckDB writes its numbers anew,
-as `100.0` for `1e2`, and our compacted text differed. The test expects these three forms to differ.
+**Later.** Any document can now be cast to BLOB, with its numbers and escapes written anew as by DuckDB: `100.0` for `1e2`. Beside a literal that spells JSON, as in `coalesce(j, '{}')`, JSON stays JSON.
+
+**Still open.** Beside a column of text, JSON gives VARCHAR with DuckDB's values, where DuckDB checks the text and gives JSON. We chose not to follow: jobs that run today would fail on text that is no JSON,
+and DuckDB's check admits `NaN` and trailing commas, so Go's would fail some that DuckDB answers. The test expects this one form to differ.
 
 **Test.** `TestEveryCastAndFunctionOnEveryValueIsAsInDuckDB` in `test/expressions`.
 

@@ -14,7 +14,11 @@ A query with `LIMIT 10` did not end, because its join still made every pair.
 
 **Cost.** None. The tables are still read to their end.
 
-**Open.** A join whose rows go through the store, or to a second join that is not broadcast, still makes all of its pairs. Nobody knows how many of those the limit will need, so the steps would have to take turns. That was not tried.
-[A script](../../test/known/testdata/slow/limit-does-not-stop-a-join-before-a-large-one.py) shows it.
+**Later.** A join whose rows went through the store, or to a second join that is not broadcast, still made all of its pairs. Nobody knows how many of those the limit will need.
+So the query is now [tried](../choices-that-wait.md) on 65,536 of them, then on 16 times as many, and so on until the limit has its rows or all pairs are used.
+That is done only where fewer pairs can give no new row: not below groups, and not on the side whose absence an outer or anti join reports.
+Moving the limit down through left joins would have been shorter, but does nothing for an inner join.
 
-**Test.** `TestALimitStopsAJoinFromMakingMorePairs`.
+It applies to a join that is expected to give 16 times the rows that it reads. If the limit is never reached, each try has read the tables once more.
+
+**Tests.** `TestALimitStopsAJoinFromMakingMorePairs` and `TestALimitCutsShortAJoinWhosePairsGoOnToAnother`.

@@ -6,7 +6,7 @@
 
 **Fix.** Which columns of files, paths and lists are one is now decided as in DuckDB. A name that a user gives for a key, a filter, a chosen column or a partition still finds a column in another case, if none is closer. `--partition-by δ` is refused if the output has `Δ` and `δ_1`.
 
-**Open.** The suffix stays. Spark 4.3.0 refuses a file with both `Δ` and `δ` (`COLUMN_ALREADY_EXISTS`), so DuckDB's names would have made outputs unreadable that it reads today. No value is lost by a suffix. P54 and P31 cannot both hold here: `TestGapAColumnThatSparkWouldTakeForAnotherGetsASuffix`.
+**Decided.** The suffix stays, and the manual has it as the rule. Spark 4.3.0 refuses a file with both `Δ` and `δ` (`COLUMN_ALREADY_EXISTS`), so DuckDB's names would have made outputs unreadable that it reads today. No value is lost by a suffix. DuckDB's names (P54) and files that Spark reads (P31) exclude each other here, and an unreadable output is the greater harm: `TestAColumnThatSparkWouldTakeForAnotherGetsASuffix`.
 
 **Tests.** `TestNamesThatDifferInACaseOutsideASCIIAreTwoColumns` and `TestAUserMayNameAColumnInAnyCase` in `test/endtoend`.
 

@@ -14,6 +14,10 @@ Refusing such a table at once was rejected, since most jobs never order by that 
 
 Our first version made the partition column an enum again in the next output. That would have changed its type between two nights, which then cannot be read together, so it is still written as text.
 
-What stays: a file that pandas wrote with ordered numbers has no trace of their order, and they compare as numbers. A partition by pandas' categories is text, as when pandas writes it.
+What stays: a file that pandas wrote with ordered numbers has no trace of their order, and they compare as numbers.
+We wrote the same values with the orders 1 < 2 < 3 and 3 < 2 < 1, by pandas 3.1 and pyarrow 27: the two files are equal byte for byte, and pandas reads both as plain `int64`.
+So the order cannot be honoured, and our answer is that of pandas on the file. A refusal would also meet every ascending rating, which is answered rightly today.
+
+A partition by pandas' categories is text, as when pandas writes it.
 
 Shown by `test_the_chunks_of_a_table_give_its_categories_one_order` and the three tests after it in `python/tests/test_meaning_edges.py`.

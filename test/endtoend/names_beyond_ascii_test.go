@@ -20,8 +20,8 @@ func TestNamesThatDifferInACaseOutsideASCIIAreTwoColumns(t *testing.T) {
 	})
 }
 
-// This known issue is expected to fail: DuckDB gives no suffix.
-func TestGapAColumnThatSparkWouldTakeForAnotherGetsASuffix(t *testing.T) {
+// DuckDB gives no suffix, and Spark cannot read its file.
+func TestAColumnThatSparkWouldTakeForAnotherGetsASuffix(t *testing.T) {
 	c := newTableTrial(t, false)
 	c.put("a.parquet", `i AS k, 1 AS "Δ"`)
 	write(t, c.Right+"/a.parquet", `SELECT 1::BIGINT AS k, 2 AS "δ"`)

@@ -110,6 +110,16 @@ func TestTheHeavyValuesOfComputedKeysAreSpread(t *testing.T) {
 	}
 }
 
+// See journal/bugs/keys-fail-that-duckdb-skips.md.
+func TestGapAJoinComputesAKeyThoughAFilterLeavesTheOtherTableNoRows(t *testing.T) {
+	parallel(t)
+	j := oddlyKeyed(t, 300, 70, 0)
+	j.On, j.RightWhere = []string{"chrom::INTEGER=pos"}, "digits = '1x'"
+	if result, _ := j.attempt(t, 1); result.Status != 1 || !strings.Contains(result.Stderr, "cannot be cast") {
+		t.Errorf("this bug no longer shows as it did, so change the known issues: %s", result)
+	}
+}
+
 func TestAKeyThatCannotBeComputedOrCheckedSaysWhy(t *testing.T) {
 	parallel(t)
 	j := oddlyKeyed(t, 3000, 700, 0)
