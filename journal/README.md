@@ -123,6 +123,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [even-writing](even-writing.md): where matches cluster, each rank gets dense and sparse rows, and the busiest writes 1.01 to 1.13 times the mean.
 - [guards](guards.md): counts that every join keeps decide `--expect` and `--min-matched`; a job with other guards is another job.
 - [computed-keys](computed-keys.md): `--on` takes SQL, and every spelling that named columns still does.
+- [choices-that-wait](choices-that-wait.md): a plan can choose by a count of rows, which settles the width of a sum and the pairs that a limit needs.
 - [runaway-jobs](runaway-jobs.md): the textbook's estimate is 1,700 times too high on the main job's keys; the coordinator enforces what no sample shows.
 - [kinds-of-join](kinds-of-join.md): one copy of each row decides whether it has a partner, and readers tell that rank which keys exist.
 - [share-cache](share-cache.md): where a prefix's limit holds up the requests for keys, a rank fetches its share once and keeps it.

@@ -188,6 +188,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [full-disk-is-kept-full-by-its-own-job](full-disk-is-kept-full-by-its-own-job.md): A job that had failed on a full disk could not resume, because its own unsaved files kept the disk full.
 - [full-disk-keeps-its-unsaved-files](full-disk-keeps-its-unsaved-files.md): A job cannot resume on a volume with no free byte, though removing its own unsaved files would let it finish.
 - [full-join-key-loses-its-meaning](full-join-key-loses-its-meaning.md): A full join wrote a key of durations or periods as plain integers, and `verify` passed it.
+- [full-join-loses-rows-of-groups-made-twice](full-join-loses-rows-of-groups-made-twice.md): A full join with a condition lost rows if the condition read the sign of a group's zero.
 - [full-partition-kills-small-workers](full-partition-kills-small-workers.md): A join whose partition nearly filled workers of 96 MiB lost them while it probed, and could fail.
 - [function-keeps-an-old-c-library](function-keeps-an-old-c-library.md): A function's old build is accepted after a change to a C library outside the program's modules, or to the build's tools.
 - [function-runs-old-code-that-the-hash-misses](function-runs-old-code-that-the-hash-misses.md): A function's old code ran, with status 0, after an edit that the hash of the source left out.
@@ -202,6 +203,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [groups-and-unions-drop-what-a-column-means](groups-and-unions-drop-what-a-column-means.md): A column that went through a group, a union or an expression lost its unit, zone, categories or pandas dtype.
 - [groups-and-unions-turn-int128-into-bytes](groups-and-unions-turn-int128-into-bytes.md): After a group, a union or `CASE`, Polars read its `Int128` as 16 raw bytes.
 - [half-done-copy-to-s3-is-stuck](half-done-copy-to-s3-is-stuck.md): An unfinished job that was copied from a directory to S3 failed at publishing on every run.
+- [handlers-files-and-saves-are-lost](handlers-files-and-saves-are-lost.md): A Go handler that committed a file or saved state after its rank's step had returned was told that this worked, and the job succeeded without it.
 - [handover-lost-with-its-coordinator](handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
 - [hang-timeout-forbids-resume](hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
 - [hangup-leaves-a-launchers-jobs-queued](hangup-leaves-a-launchers-jobs-queued.md): After SIGHUP or SIGKILL of `lockstep`, the example `sbatch-worker.sh` cancelled none of its jobs.
@@ -303,6 +305,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lost-commit-entry-destroys-the-output](lost-commit-entry-destroys-the-output.md): A finished job whose log had lost its last entry destroyed its own output when its command was run again.
 - [lost-commit-entry-doubles-rows](lost-commit-entry-doubles-rows.md): If the store lost the entry that commits, the last round's rows were published twice.
 - [lost-flags-are-told-other-keys](lost-flags-are-told-other-keys.md): After one pause or death of a worker, a right join by lookup committed thousands of matched rows a second time, padded with NULLs, with status 0.
+- [lost-launch-of-a-spare](lost-launch-of-a-spare.md): If the launch of a spare was lost or throttled, the job had one spare fewer for good.
 - [lost-order-refuses-a-structs-other-members](lost-order-refuses-a-structs-other-members.md): `WHERE s.n > 5` was refused for a plain integer, because another member of the struct had categories whose order no file can keep.
 - [many-collectives-exhaust-memory](many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
 - [many-cuts-overflow-a-timeout](many-cuts-overflow-a-timeout.md): After 32 silences in one ranged read, its tries get too little time.
@@ -315,6 +318,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [max-rows-refuses-a-small-join](max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
 - [max-with-nan](max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
 - [mesh-is-never-noted-after-an-early-death](mesh-is-never-noted-after-an-early-death.md): If a worker died at the start, no worker recorded that the mesh was complete.
+- [milestone-leaves-a-stale-cache](milestone-leaves-a-stale-cache.md): After one death, a Go program that keeps a total in `Cached` and passes milestones committed a total that was too small.
 - [milestone_forgets_abandoners](milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
 - [misplaced-log-copy-hides-the-sound-entry](misplaced-log-copy-hides-the-sound-entry.md): If an object in `log-copy/` held another entry's bytes, the job could not resume, though `log/` was whole.
 - [missing-partition-column-is-refused](missing-partition-column-is-refused.md): A result that lacked a table's nullable partition column was refused, though missing columns are promised to be NULL.
@@ -440,6 +444,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [queue-is-not-found](queue-is-not-found.md): A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`.
 - [ranks-own-value-hides-mixed-ops](ranks-own-value-hides-mixed-ops.md): Ranks that used two ops in different orders got wrong values with status 0, if the op also named `r.rank` or a dict that held a value of the rank's own.
 - [ranks-that-had-workers-are-said-to-have-had-none](ranks-that-had-workers-are-said-to-have-had-none.md): A job that gave up on its first workers counted ranks that had had one among those that had not.
+- [ratio-of-durations-passes-into-a-table](ratio-of-durations-passes-into-a-table.md): `ms / s` was refused for a directory, and committed to a Delta or Iceberg table as 1,000 times the true ratio.
 - [read-misses-a-partition-that-was-away](read-misses-a-partition-that-was-away.md): If a partition was moved out of a table just after a Python job had listed it, and back during round 1, the job succeeded without its rows.
 - [read-wraps-far-int96-dates](read-wraps-far-int96-dates.md): `r.read` wrapped every INT96 timestamp outside the years 1677 to 2262, and the job ended with status 0.
 - [record-that-minio-cannot-return](record-that-minio-cannot-return.md): A `_SUCCESS`, claim or log entry that MinIO finds damaged is taken for an outage.
@@ -516,6 +521,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [second-caller-of-a-txn-is-refused](second-caller-of-a-txn-is-refused.md): Of two callers that began one txn at once from different inputs, one was refused, though the same call then succeeded.
 - [second-ctrl-c-lets-the-standby-finish](second-ctrl-c-lets-the-standby-finish.md): A second Ctrl-C let a standby finish the job that the first had stopped.
 - [second-filter-drops-the-first](second-filter-drops-the-first.md): A second `--left-where` silently replaced the first.
+- [second-first-plan-keeps-the-old-constant](second-first-plan-keeps-the-old-constant.md): A Go program on a Lambda function with less memory than the job assumed left 992 of 4,096 items out, with status 0.
 - [second-refusal-hides-a-job-that-went-on](second-refusal-hides-a-job-that-went-on.md): A job that took its location back for the second time could have its files removed under `_SUCCESS`.
 - [semi-join-holds-the-larger-table](semi-join-holds-the-larger-table.md): A semi join of a small table with a large one failed for want of memory.
 - [server-killed-in-four-completions](server-killed-in-four-completions.md): If versitygw is killed during four completions of one upload, the job needs another location.
@@ -611,6 +617,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [table-with-only-nulls-in-a-list-is-refused](table-with-only-nulls-in-a-list-is-refused.md): A pyarrow table was refused if a list's elements, or a member of them, had Arrow's null type.
 - [tables-copied-to-each-node-are-called-changed](tables-copied-to-each-node-are-called-changed.md): A job whose nodes each had a copy of its tables failed, saying falsely that they had changed.
 - [tables-from-a-lazy-mapping-are-mixed-up](tables-from-a-lazy-mapping-are-mixed-up.md): With a mapping that loads each table when it is asked, such as a shelve, a query summed an earlier month's rows under a later month's name.
+- [takeover-puts-the-timeout-off](takeover-puts-the-timeout-off.md): A new coordinator forgot how long the last had waited, so a stuck job ran on well past its `--round-timeout`.
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
 - [telling-a-shuffles-keys-kills-workers](telling-a-shuffles-keys-kills-workers.md): A short outage of one worker got all workers of a shuffled right join killed for their memory, and so did each resume.
