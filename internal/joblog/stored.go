@@ -157,7 +157,10 @@ func Write(ctx context.Context, s store.Store, e Entry) error {
 	if err := keysOf(e.Job, e.Number).Create(ctx, s, data); err != nil {
 		return err
 	}
-	if err := e.checkStoredBefore(ctx, s); err != nil || e.Number == 1 || !store.IsDirectory(s) {
+	if err = e.checkStoredBefore(ctx, s); errors.Is(err, ErrGone) {
+		_ = e.removeBeyondGap(ctx, s) // If it stays, the next command says what to remove.
+	}
+	if err != nil || e.Number == 1 || !store.IsDirectory(s) {
 		return err
 	}
 	// While a file system is unmounted, its path leads to the directory below it, which takes writes too.
@@ -182,6 +185,24 @@ func (e *Entry) checkStoredBefore(ctx context.Context, s store.Store) error {
 		return fmt.Errorf("another coordinator has written %s: %w", s.URL(Key(e.Job, before.Number)), store.ErrExists)
 	}
 	return err
+}
+
+// removeBeyondGap takes back an entry that has just been written to a store which had gone back. It
+// was never confirmed, and would make the log look as if it had lost the entries before it.
+//
+// One listing must show it with no entry on either side: nobody has then gone on from it, or can have written another with its number.
+func (e *Entry) removeBeyondGap(ctx context.Context, s store.Store) error {
+	return s.WithFence(ctx, func(ctx context.Context) error {
+		objects, err := s.List(ctx, EntriesPrefix(e.Job))
+		objects = slices.DeleteFunc(objects, func(o store.Object) bool { return EntryNumber(e.Job, o.Key) < e.Number-1 })
+		if err != nil || slices.ContainsFunc(objects, func(o store.Object) bool { return EntryNumber(e.Job, o.Key) != e.Number }) {
+			return err
+		}
+		for _, o := range objects {
+			err = errors.Join(err, s.RemoveVersion(ctx, o))
+		}
+		return err
+	})
 }
 
 // ErrGone says that a writer misses an entry that it had read or written.

@@ -104,3 +104,45 @@ func TestAnEntryCountsOnlyAfterTheOneThatItsWriterKnew(t *testing.T) {
 }
 
 func (s *distantStore) URL(key string) string { return key }
+
+func (s *distantStore) WithFence(context.Context, func(context.Context) error) error {
+	return errors.ErrUnsupported
+}
+
+// rolledBack loses some objects just before a key is written. They are back by the next fence if it says so.
+type rolledBack struct {
+	store.Store
+	at       string
+	loses    []string
+	comeBack bool
+}
+
+func (s rolledBack) Create(ctx context.Context, key string, data []byte) (err error) {
+	if key == s.at {
+		err = s.Remove(ctx, s.loses)
+	}
+	return errors.Join(err, s.Store.Create(ctx, key, data))
+}
+
+func (s rolledBack) WithFence(ctx context.Context, remove func(context.Context) error) (err error) {
+	if s.comeBack {
+		err = s.Put(ctx, s.loses[0])
+	}
+	return errors.Join(err, s.Store.WithFence(ctx, remove))
+}
+
+func TestAnEntryThatIsWrittenAsTheStoreGoesBackLeavesNoGap(t *testing.T) {
+	for _, at := range []string{Key(1, 3), CopyKey(1, 3)} {
+		for _, comeBack := range []bool{false, true} {
+			ctx := t.Context()
+			s, err := store.Open(ctx, t.TempDir())
+			if err := errors.Join(err, Write(ctx, s, Entry{Number: 1, Job: 1}), Write(ctx, s, Entry{Number: 2, Job: 1})); err != nil {
+				t.Fatal(err)
+			}
+			err = Write(ctx, rolledBack{s, at, []string{Key(1, 2), CopyKey(1, 2), Key(1, 3)}, comeBack}, Entry{Number: 3, Job: 1})
+			if stays := Find(ctx, s, 1, 3) == nil; !errors.Is(err, ErrGone) || stays != comeBack || Find(ctx, s, 1, 1) != nil {
+				t.Errorf("at %s, with a gap that closes: %v, the entry stays: %v, and its writer gets %v", at, comeBack, stays, err)
+			}
+		}
+	}
+}
