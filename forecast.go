@@ -16,6 +16,7 @@ import (
 	python "lockstep/internal/python/library"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
+	"lockstep/store"
 )
 
 // Forecast returns the work that a job would be on so many ranks, or an error if
@@ -38,7 +39,7 @@ func (s *Saved) TransferTime(phases ...Phase) time.Duration { return s.model().T
 // result has the number of workers, an Estimate, and the notes of the program's Forecast.
 //
 // It makes the refusals that Run makes before it begins, except for those that
-// take a write, such as that of a store which is read-only.
+// take a write, such as that of a bucket which is read-only.
 func DryRun(ctx context.Context, job Job) (Result, error) {
 	return job.do(ctx, func(s *submission, ctx context.Context) (*report.Report, error) {
 		return s.watch(ctx, (*submission).dryRun)
@@ -59,6 +60,8 @@ func (s *submission) dryRun(ctx context.Context) (*report.Report, error) {
 	}
 	if found.Published { // A run would spend and write nothing, so no limit refuses it.
 		s.MaxRows, s.MaxCost = math.MaxInt64, 0
+	} else if err := store.CheckWritable(found.Store); err != nil {
+		return nil, control.Refusalf("cannot use %s for the output: %w", s.Out, err)
 	}
 	r := found.Log.Report()
 	var notes map[string]any

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"lockstep/internal/watchdog"
 )
 
@@ -36,6 +38,20 @@ func CheckRemovable(ctx context.Context, s Store, keys []string) error {
 		}
 		return nil
 	})
+}
+
+// CheckWritable fails if a directory could neither be written to nor made. It writes nothing, so it cannot tell of a bucket.
+func CheckWritable(s Store) error {
+	if !IsDirectory(s) {
+		return nil
+	}
+	for dir := s.URL(""); ; dir = filepath.Dir(dir) {
+		if err := unix.Faccessat(unix.AT_FDCWD, dir, unix.W_OK|unix.X_OK, unix.AT_EACCESS); err == nil {
+			return nil
+		} else if !errors.Is(err, fs.ErrNotExist) || dir == filepath.Dir(dir) {
+			return fmt.Errorf("%s cannot be written to: %w", dir, err)
+		}
+	}
 }
 
 // removedAs returns the name whose removal takes key out of the store.

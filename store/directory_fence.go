@@ -1,41 +1,75 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
+	"slices"
+	"strconv"
+	"sync"
 	"syscall"
+
+	"lockstep/internal/watchdog"
 )
 
 // binsDir holds the fences of a directory.
 const binsDir = "_lockstep/bins"
 
-// A bin is the key of a directory that files are moved into, to remove them. Once somebody
-// has destroyed it, a remover that wakes late has nowhere to move a file.
-type bin string
+// A bin is a directory that files are moved into, to remove them. Once somebody has
+// destroyed it, a remover that wakes late has nowhere to move a file, and none to put back.
+type bin struct {
+	key string
 
-// content has a name that List passes over.
-func (b bin) content() string { return string(b) + "/" + tempPrefix + "removed" }
+	mu      sync.Mutex
+	taken   []string // the keys that its files had
+	refused bool     // a file could not be moved
+}
+
+// place returns where its nth file lies, under a name that List passes over.
+func (b *bin) place(n int) string { return b.key + "/" + tempPrefix + strconv.Itoa(n) }
 
 func (d directory) WithFence(ctx context.Context, lookAndRemove func(context.Context) error) error {
 	return untilFenceHolds(d, func(int) error {
-		b := bin(path.Join(binsDir, rand.Text()))
-		if link := d.linkAbove(b.content()); link != "" {
+		b := &bin{key: path.Join(binsDir, rand.Text())}
+		anchor := b.key + "/" + tempPrefix // An empty folder could be tidied away.
+		if link := d.linkAbove(anchor); link != "" {
 			return errThroughLink(d.URL(binsDir), d.URL(link))
 		}
-		if err := d.client.withFile(ctx, &d.client.writes, func() error { return createEmpty(d.URL(b.content())) }); err != nil {
+		if err := d.client.withFile(ctx, &d.client.writes, func() error { return createEmpty(d.URL(anchor)) }); err != nil {
 			return err
 		}
 		defer func() {
 			// NFS and FUSE keep a removed file in its directory while a reader has it open. That must not fail CloseFences.
-			if d.destroyBins(context.WithoutCancel(ctx), string(b)) != nil {
-				_ = os.Rename(d.URL(string(b)), d.URL(binsDir+"-"+path.Base(string(b))))
+			if d.destroyBins(context.WithoutCancel(ctx), b.key) != nil {
+				_ = os.Rename(d.URL(b.key), d.URL(binsDir+"-"+path.Base(b.key)))
 			}
 		}()
-		return lookAndRemove(withinFence(ctx, b))
+		err := lookAndRemove(withinFence(ctx, b))
+		if err != nil && b.refused && d.putBack(context.WithoutCancel(ctx), b) == nil {
+			return fmt.Errorf("%w: nothing was removed, so put that right and run the same command again", err)
+		}
+		return err
+	})
+}
+
+// putBack undoes a bin's removals from the last to the first, so that none comes back without all that went after it.
+func (d directory) putBack(ctx context.Context, b *bin) error {
+	return d.removing(ctx, func(root *os.Root) error {
+		for n, key := range slices.Backward(b.taken) {
+			watchdog.Feed(ctx)
+			if _, err := root.Lstat(key); !missing(err) { // It has been restored.
+				return cmp.Or(err, ErrExists)
+			}
+			if err := cmp.Or(root.Rename(b.place(n), key), syncDir(d.URL(path.Dir(key)))); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
@@ -48,7 +82,7 @@ func (d directory) CloseFences(ctx context.Context) error {
 
 func (d directory) destroyBins(ctx context.Context, key string) error {
 	return d.removing(ctx, func(root *os.Root) (err error) {
-		// A remover that is awake keeps filling its bin, but leaves it empty for about half of the time.
+		// A remover that is awake keeps filling its bin, but more slowly than it is emptied.
 		const mostTries = 100
 		for range mostTries {
 			if err = root.RemoveAll(key); !errors.Is(err, fs.ErrExist) {
@@ -64,17 +98,20 @@ func (d directory) destroyBins(ctx context.Context, key string) error {
 
 // unlink removes a name if it exists, through the fence of ctx if there is one. It leaves the sync to its caller.
 func unlink(ctx context.Context, root *os.Root, key string, rename func(from, to string) error) error {
-	b, fenced := ctx.Value(fenceKey{}).(bin)
+	b, fenced := ctx.Value(fenceKey{}).(*bin)
 	if info, err := root.Lstat(key); !fenced || err == nil && info.IsDir() { // A directory would be moved with all that it holds.
 		return unlessMissing(root.Remove(key))
 	}
-	err := rename(key, b.content())
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	err := rename(key, b.place(len(b.taken)))
 	if err == nil {
-		// Or a second link to the same file would stay: renaming one onto the other does nothing.
-		return unlessMissing(root.Remove(b.content()))
+		b.taken = append(b.taken, key)
+		return nil
 	}
-	if _, gone := root.Lstat(string(b)); missing(gone) {
+	if _, gone := root.Lstat(b.key); missing(gone) {
 		return errFenceClosed
 	}
+	b.refused = b.refused || !missing(err)
 	return unlessMissing(err)
 }

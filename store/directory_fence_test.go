@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 )
 
@@ -42,5 +43,34 @@ func TestAFencedRemovalTakesEveryLinkToAFileAndNoDirectory(t *testing.T) {
 	err = s.WithFence(ctx, func(ctx context.Context) error { return s.Remove(ctx, []string{"a", "b", "absent", "dir"}) })
 	if left, _ := s.List(ctx, ""); err == nil || len(left) != 1 || left[0].Key != "dir/kept" {
 		t.Errorf("%v is left: %v", left, err)
+	}
+}
+
+// refuseInFence is a removal that only the file server forbids.
+func refuseInFence(ctx context.Context, s Store, key string) error {
+	return s.(directory).removing(ctx, func(root *os.Root) error {
+		return unlink(ctx, root, key, func(_, _ string) error { return os.ErrPermission })
+	})
+}
+
+func TestARemovalThatIsRefusedUndoesThoseBeforeItUnlessItsFenceHasClosed(t *testing.T) {
+	for _, closes := range []bool{false, true} {
+		ctx := t.Context()
+		s, err := Open(ctx, t.TempDir())
+		if err := errors.Join(err, s.Put(ctx, "_SUCCESS", []byte("mark")), s.Put(ctx, "a", []byte("rows")), s.Put(ctx, "b")); err != nil {
+			t.Fatal(err)
+		}
+		want, _ := s.List(ctx, "")
+		err = s.WithFence(ctx, func(ctx context.Context) error {
+			err := errors.Join(s.RemoveVersion(ctx, want[0]), s.Remove(ctx, []string{"a"}), refuseInFence(ctx, s, "b"))
+			if closes {
+				want, err = want[2:], errors.Join(err, s.CloseFences(ctx))
+			}
+			return err
+		})
+		same := func(a, b Object) bool { return a.Key == b.Key && sameFile(a.Version, b.Version) }
+		if left, _ := s.List(ctx, ""); !errors.Is(err, os.ErrPermission) || !slices.EqualFunc(left, want, same) {
+			t.Errorf("%v is left in place of %v: %v", left, want, err)
+		}
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
+
+	"golang.org/x/text/unicode/norm"
 
 	"lockstep/internal/watchdog"
 )
@@ -27,13 +30,17 @@ func CheckPublishable(ctx context.Context, s Store, uploads []Staged, going []st
 			watchdog.Feed(ctx)
 			goes[d.removedAs(key)] = true
 		}
+		fold, err := d.folding()
+		if err != nil {
+			return err
+		}
 		for _, upload := range uploads {
 			for dir := path.Dir(upload.Key); !tried[dir]; dir = path.Dir(dir) {
 				watchdog.Feed(ctx)
-				folded := strings.ToLower(strings.ToUpper(dir))
-				if other := spellings[folded]; other != "" && d.ignoresCase() {
+				folded := fold(dir)
+				if other := spellings[folded]; other != "" {
 					return fmt.Errorf("%s and %s would be one folder, so its rows would be read with another value: "+
-						"choose an output location whose file system tells upper case from lower", d.URL(dir), other)
+						"choose an output location whose file system tells upper case from lower, and one Unicode form from another", d.URL(dir), other)
 				}
 				tried[dir], spellings[folded] = true, dir
 				if err := d.checkFolder(dir, goes); err != nil {
@@ -41,7 +48,7 @@ func CheckPublishable(ctx context.Context, s Store, uploads []Staged, going []st
 				}
 			}
 		}
-		err := d.tryTaking(ctx, uploads)
+		err = d.tryTaking(ctx, uploads)
 		if errors.Is(err, fs.ErrPermission) {
 			return fmt.Errorf("a file in %s cannot be published: %w: make that folder and its files yours, "+
 				"and run workers as the same user as the command", d.URL(stagedDir), err)
@@ -87,10 +94,28 @@ func (d directory) checkFolder(dir string, goes map[string]bool) error {
 	return nil
 }
 
-// ignoresCase needs something to have been staged.
-func (d directory) ignoresCase() bool {
-	_, err := os.Lstat(d.URL(strings.ToUpper(path.Dir(stagedDir))))
-	return err == nil
+// folding returns a function that gives one spelling to the names that the file system takes for one. It needs something to have been staged.
+func (d directory) folding() (func(string) string, error) {
+	exists := func(key string) bool {
+		_, err := os.Lstat(d.URL(key))
+		return err == nil
+	}
+	accented := path.Dir(stagedDir) + "/" + tempPrefix + "\u00e9"
+	probe := d.URL(accented + "/" + tempPrefix + rand.Text())
+	if err := createEmpty(probe); err != nil && !errors.Is(err, syscall.EILSEQ) && !errors.Is(err, syscall.EINVAL) {
+		return nil, err
+	}
+	ignoresForm, ignoresCase := exists(norm.NFD.String(accented)), exists(strings.ToUpper(path.Dir(stagedDir)))
+	_, _ = os.Remove(probe), syscall.Rmdir(d.URL(accented)) // The folder stays while another coordinator is asking too.
+	return func(name string) string {
+		if ignoresForm {
+			name = norm.NFD.String(name)
+		}
+		if ignoresCase {
+			name = strings.ToLower(strings.ToUpper(name))
+		}
+		return name
+	}, nil
 }
 
 // LinkedPartitions returns the keys of the partitions that are symbolic links. No listing shows one that leads to an empty folder.

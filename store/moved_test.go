@@ -45,17 +45,3 @@ func TestABucketsUploadIsGoneInADirectory(t *testing.T) {
 		upload.Abort()
 	}
 }
-
-func TestGapABucketKeepsTheCopyOfADirectorysStagedFile(t *testing.T) {
-	staged := stagedRows
-	staged.Handle = stagedName(staged.Key)
-	removal := func(r *http.Request) (*http.Response, error) {
-		t.Errorf("it asks for %s %s: if this gap has closed, take it off the known issues", r.Method, r.URL)
-		return errorOf(400, "InvalidArgument")
-	}
-	scripted(t, removal, func(t *testing.T, b *bucket) {
-		if err := b.Discard(t.Context(), []Staged{staged}); err != nil {
-			t.Error(err)
-		}
-	})
-}

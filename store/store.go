@@ -100,6 +100,7 @@ type Store interface {
 	// WithFence calls lookAndRemove, whose calls of Remove and RemoveVersion take effect only while
 	// its fence is open. They must be given its context, and it must return their errors. If the
 	// fence closes first, as a bucket's does after some seconds, it is called again with another.
+	// If a directory refuses one removal, it undoes the others, unless the fence has closed.
 	WithFence(ctx context.Context, lookAndRemove func(context.Context) error) error
 	// CloseFences returns once the fences that any process had opened before the call are closed.
 	// So whoever removes something later has looked later. In a bucket it may have to wait.

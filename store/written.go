@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
+	"path"
 	"strings"
 	"syscall"
 	"time"
@@ -80,18 +82,42 @@ func BornBefore(s Store, key string, t time.Time) bool {
 }
 
 // DirectoryID returns what tells a local directory from another that takes its place: its inode, its device and this
-// machine's name. The numbers are 0 if none is there, as for a bucket.
+// machine's name. Then comes what [HasSameEntries] compares. The numbers are 0 if none is there, as for a bucket.
 func DirectoryID(url string) string {
 	var stat syscall.Stat_t
 	_ = syscall.Stat(url, &stat)
 	machine, _ := os.Hostname()
-	return fmt.Sprintf("%d %d %s", stat.Ino, stat.Dev, machine)
+	return fmt.Sprintf("%d %d %s", stat.Ino, stat.Dev, machine) + entriesStamp(url)
 }
 
 // IsSameDirectory reports whether the directory with a [DirectoryID] is still at url. Each machine has its own number for a shared device.
 func IsSameDirectory(id, url string) bool {
 	const inode, device, machine = 0, 1, 2
-	then, now := strings.SplitN(id, " ", 3), strings.SplitN(DirectoryID(url), " ", 3)
+	fields := func(id string) []string {
+		id, _, _ = strings.Cut(id, "\t")
+		return strings.SplitN(id, " ", 3)
+	}
+	then, now := fields(id), fields(DirectoryID(url))
 	isOurs := len(then) > machine && then[machine] == now[machine]
 	return then[inode] == now[inode] && (!isOurs || then[device] == now[device])
+}
+
+// entriesStamp returns when a directory last gained or lost an entry, and a sum of the names among its working files, which have the ids of its jobs.
+func entriesStamp(url string) string {
+	info, statErr := os.Stat(url)
+	entries, err := os.ReadDir(url + "/" + path.Dir(stagedDir))
+	if err != nil || statErr != nil {
+		return ""
+	}
+	var names []byte
+	for _, entry := range entries {
+		names = append(names, entry.Name()...)
+	}
+	return fmt.Sprintf("\t%d\t%d", info.ModTime().UnixNano(), crc32.ChecksumIEEE(names))
+}
+
+// HasSameEntries reports whether a directory is known to have the entries and the jobs that it had at its [DirectoryID].
+func HasSameEntries(id, url string) bool {
+	stamp := entriesStamp(url)
+	return stamp != "" && strings.HasSuffix(id, stamp) && IsSameDirectory(id, url)
 }

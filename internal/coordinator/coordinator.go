@@ -360,6 +360,9 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 			e.Next, err = c.Plan(ctx, c.Config, Plan{})
 			return cmp.Or(err, ctx.Err()) // A plan that comes too late must not begin the job.
 		})
+		if err == nil {
+			err = found.CheckStillNotInOutput(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -388,6 +391,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 		return fmt.Errorf("writing the job's log: %w", err)
 	}
 	_ = unsaved.Remove(ctx) // What stays only takes room.
+	_ = found.KeepRoom(ctx, e)
 	return log.Apply(e)
 }
 

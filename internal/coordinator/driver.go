@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -353,11 +354,16 @@ func (c *Coordinator) launch(ctx context.Context, ticket control.Ticket) error {
 	return c.Launch(c.Config.onHostsWithOut(ctx, ticket.Job), ticket.Rank, payload)
 }
 
-// append writes an entry after a pause.
+// append writes an entry. A try after the first has a pause.
 func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration) {
 	d.appending = true
 	owner := d.owner
+	var entries []joblog.Entry
+	if pause == 0 && (e.Save != nil || e.Redo != nil) {
+		entries = append(slices.Clip(d.machine.log.Entries), e)
+	}
 	d.spawn(ctx, func() func() {
+		givenUp := owner.ListGivenUp(ctx, entries)
 		if e.Redo != nil && e.Redo.Lost != "" {
 			// A job that has lost its location misses its checkpoints too, and going back cannot help.
 			if _, err := d.unlessReclaimed(ctx, owner, locationLost(ctx, owner)); err != nil {
@@ -369,6 +375,9 @@ func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration
 		case <-time.After(pause):
 		}
 		err := joblog.Write(ctx, owner.Store, e)
+		if err == nil {
+			_ = givenUp.Remove(ctx) // What stays only takes room.
+		}
 		return func() {
 			switch {
 			case errors.Is(err, store.ErrExists):

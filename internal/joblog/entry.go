@@ -101,6 +101,8 @@ type Takeover struct {
 	// Uncounted is time that passed since the entry before, and is left out of the job's
 	// clock, so that no deadline runs out while the job has no coordinator.
 	Uncounted time.Duration `json:"uncounted,omitempty"`
+	// Replaces, in the first entry of a job that overwrites, has itself and the jobs that were in its location then.
+	Replaces []wire.Job `json:"replaces,omitempty"`
 	// Config lets a standby carry on as this coordinator would have.
 	Config json.RawMessage `json:"config,omitempty"`
 }

@@ -86,6 +86,9 @@ func ManifestKey(job wire.Job) string { return JobPrefix(job) + "manifest.json" 
 // OverwrittenKey returns where a job notes that it has no earlier output left to replace.
 func OverwrittenKey(job wire.Job) string { return JobPrefix(job) + "overwritten" }
 
+// ReserveKey returns where a job in a directory keeps room for the entry that resumes it.
+func ReserveKey(job wire.Job) string { return JobPrefix(job) + "reserve" }
+
 // NoPosition is the position of a file that is in no order.
 const NoPosition = -1
 
@@ -118,7 +121,7 @@ const partitionName = `[^/=_.][^/=]*=[^/]*`
 // IsPartition reports whether a path is of directories called name=value, none of which is hidden.
 var IsPartition = regexp.MustCompile(`^` + partitionName + `(?:/` + partitionName + `)*$`).MatchString
 
-var jobInKey = regexp.MustCompile(`^(?:` + WorkPrefix + `([0-9a-f]{16})/|((?:` + partitionName + `/)*)part-(?:at\d+-)?(?:\d+-){3,4}([0-9a-f]{16})(?:-depth(\d+)\.)?[^/]*$)`)
+var jobInKey = regexp.MustCompile(`^(?:` + WorkPrefix + `([0-9a-f]{16})/|((?:` + partitionName + `/)*)part-(?:at\d+-)?(?:\d+-){3,4}([0-9a-f]{16})(?:-depth(\d+)\.)?([^/]*)$)`)
 
 // JobOf returns the job that a key is named for, or zero if it is none of the above.
 func JobOf(key string) (job wire.Job) {
@@ -126,4 +129,12 @@ func JobOf(key string) (job wire.Job) {
 		_ = job.UnmarshalText([]byte(m[1] + m[3])) // one is empty, and the other 16 digits
 	}
 	return job
+}
+
+// SuffixOf returns the suffix of a FileKey, with one dot before it. For any other key it is "".
+func SuffixOf(key string) string {
+	if m := jobInKey.FindStringSubmatch(key); m != nil && m[3] != "" {
+		return "." + strings.TrimPrefix(m[5], ".")
+	}
+	return ""
 }

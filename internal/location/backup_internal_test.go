@@ -47,11 +47,6 @@ func isRefusedAfter(t *testing.T, command string) bool {
 }
 
 func TestAnOverwriteTellsABackupFromARestore(t *testing.T) {
-	s, err := store.Open(t.Context(), t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	inDoubt := !store.BornBefore(s, "", time.Now().Add(time.Hour)) // A file system that keeps no births must refuse them all.
 	for command, restores := range map[string]bool{
 		"cp -al out backup":                  false,
 		"chmod -R g+w out":                   false,
@@ -65,7 +60,7 @@ func TestAnOverwriteTellsABackupFromARestore(t *testing.T) {
 	} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
-			if refused := isRefusedAfter(t, command); refused != (restores || inDoubt) {
+			if refused := isRefusedAfter(t, command); refused != restores {
 				t.Errorf("refused: %v", refused)
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -105,7 +106,7 @@ func (f *Found) claim(ctx context.Context) error {
 		}
 		if f.Follows != 0 {
 			// The sweep fences earlier jobs only if the claim counts already.
-			if err := f.Check(ctx); err != nil {
+			if err := cmp.Or(f.Check(ctx), f.checkPassedOver(ctx)); err != nil {
 				return err
 			}
 		}
@@ -129,6 +130,15 @@ func (f *Found) sweep(ctx context.Context, check func(context.Context) error) er
 	c, err := list(ctx, f.Store)
 	if err != nil {
 		return err
+	}
+	if f.Overwrite {
+		jobs := map[wire.Job]bool{f.Job: true}
+		for _, o := range c.objects {
+			jobs[joblog.JobOf(o.Key)] = true
+		}
+		delete(jobs, 0)
+		maps.Copy(jobs, f.overwrites) // Their files were spared, and may yet appear.
+		f.swept = slices.Sorted(maps.Keys(jobs))
 	}
 	others := c.besides(f.Job, nil)
 	// A job that was publishing when its location was emptied may have left

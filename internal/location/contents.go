@@ -194,7 +194,9 @@ func (c *contents) keepManifest(ctx context.Context) error {
 }
 
 // isWorkingFile matches what jobs keep beside their output, and the log of a job that checks it.
-var isWorkingFile = regexp.MustCompile(`^(?:` + joblog.WorkPrefix + `|_verify-[0-9a-f]{8}/)`).MatchString
+var isWorkingFile = regexp.MustCompile(`^(?:` + joblog.WorkPrefix + `|` + checkFolder.String() + `)`).MatchString
+
+var checkFolder = regexp.MustCompile(`^_verify-[0-9a-f]{8}/`)
 
 // besides returns the objects that are neither working files nor the output of
 // job, whose log is nil if it has none.
@@ -204,9 +206,17 @@ func (c *contents) besides(job wire.Job, log *joblog.History) []store.Object {
 		own.addLog(log)
 	}
 	// Until _SUCCESS is there, a file of the wrong size is damaged like any other, and is made again.
-	mends := log != nil && !c.published(log)
+	// And the log may lack a file of the job's, if it was restored while a coordinator was about to publish.
+	endings := map[string]bool{}
+	if log != nil && !c.published(log) {
+		endings[".parquet"] = log.Leader != nil
+		for _, f := range slices.Concat(log.Files(), log.Withdrawn) {
+			endings[joblog.SuffixOf(f.Key)] = true
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(c.objects), func(o store.Object) bool {
-		return isWorkingFile(o.Key) || own.has(o) || mends && own.names(o.Key) || isSuccess(o) && c.succeeded(job)
+		return isWorkingFile(o.Key) || own.has(o) || isSuccess(o) && c.succeeded(job) ||
+			len(endings) > 0 && joblog.JobOf(o.Key) == job && endings[joblog.SuffixOf(o.Key)] // A user's copy has another.
 	})
 }
 

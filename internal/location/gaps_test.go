@@ -2,7 +2,6 @@ package location_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -100,23 +99,6 @@ func TestGapACoordinatorThatDiesAsItRemovesAnInventoryLeavesUploadsBehind(t *tes
 	})
 }
 
-func TestGapACoordinatorThatMayNotAbortAndDiesLeavesAnInventorysSealBehind(t *testing.T) {
-	simulate(t, modelOfMinIO, 0, func(w *world) {
-		s := unaborting{w.store.(*bucket)}
-		s.idFormat, w.store = "00000000-0000-0000-0000-%012d", s // as on versitygw
-		first := w.submit("job", false, forever)
-		first.slow = "remove _lockstep/publishing-"
-		w.run()
-		w.store = s.bucket
-		again := w.submit("job", false, forever) // The inventory has outlasted _SUCCESS, so this only reports the job.
-		if w.run(); !again.done || again.err != nil || !w.succeeded(first) {
-			w.violate("the same command has not succeeded: %v", again.err)
-		}
-		w.finish("next", true)
-		expectGap(w, len(w.keys("_lockstep/publishing-")) > 0, "the seal outlives the same command and the next job")
-	})
-}
-
 func TestGapAWorkerThatWakesLateLeavesWorkingFilesBehind(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		job := w.finish("job", false).job
@@ -134,37 +116,16 @@ func TestGapAWorkerThatWakesLateLeavesWorkingFilesBehind(t *testing.T) {
 	})
 }
 
-func TestGapABucketThatDeniesAFilesRemovalLeavesAnOverwriteHalfDone(t *testing.T) {
+func TestGapABucketThatProtectsAFileByItsNameLeavesAnOverwriteHalfDone(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.finish("earlier", false)
 		p := w.untilCommit("job", true)
-		p.Store = refusing(w.store, "remove", "part-")
+		p.Store = refusing(w.store, "remove", w.keys("part-")[1])
 		w.wakeAll()
 		w.run()
 		expectGap(w, errors.Is(p.err, errExpired) && len(w.keys(location.SuccessKey)) == 0, "neither output has a _SUCCESS")
 		if again := w.finish("job", true); again.job != p.job {
 			w.violate("its command has not finished the swap")
 		}
-	})
-}
-
-func TestGapOneBitOfAnEarlierReleasesClaimCostsItsJob(t *testing.T) {
-	simulate(t, modelOfS3, 0, func(w *world) {
-		const key = "_lockstep/claims/00000001.json"
-		p := w.finish("job", false)
-		owner, err := location.ReadOwner(w.Context(), w.store)
-		noError(w.T, err)
-		isFound := func() bool {
-			unhashed, err := json.Marshal(owner.Claim)
-			w.drop(w.keys("_lockstep/claims/")...)
-			noError(w.T, errors.Join(err, w.store.Put(w.Context(), key, unhashed)))
-			found, err := location.Submit(w.Context(), w.store, submission("job", false))
-			return err == nil && found.Job == p.job
-		}
-		if !isFound() {
-			w.violate("a sound claim without a hash does not lead to its job")
-		}
-		owner.Job ^= 1
-		expectGap(w, !isFound(), "the job's own command does not find it")
 	})
 }

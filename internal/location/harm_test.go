@@ -225,7 +225,7 @@ func TestAnOverwriteThatStoppedAmongTheDeletionsNeedsNoEarlierLog(t *testing.T) 
 		w.drop(w.keys(joblog.WorkPrefix)...)
 		p := w.submit("job", true, 0)
 		w.run()
-		p.Store = refusing(w.store, "remove", "part-")
+		p.Store = refusing(w.store, "remove", w.keys("part-")[0])
 		w.wakeAll()
 		if w.run(); !errors.Is(p.err, errExpired) {
 			w.Fatalf("the job has ended with %v", p.err)

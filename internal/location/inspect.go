@@ -46,7 +46,9 @@ type Found struct {
 	Published bool
 
 	unclaimed  bool              // its claim has yet to be written
+	passesOver bool              // a job that has a claim and has not begun
 	overwrites map[wire.Job]bool // the earlier jobs whose logs are in the location
+	swept      []wire.Job        // for Takeover.Replaces
 	// These are set for a new job that overwrites, if its command's time is known.
 	replaces       *contents
 	given          time.Time
@@ -105,14 +107,38 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 		}
 		return nil, err
 	}
-	if err := cmp.Or(sub.checkNotRead(s, earlier), checkNoLinkStays(ctx, s, earlier)); err != nil {
+	if err := cmp.Or(sub.checkNotRead(s, earlier), checkNoLinkStays(ctx, s, earlier), c.checkNoOtherRelease(ctx, o.Claim)); err != nil {
 		return nil, err
 	}
 	found = &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, overwrites: c.overwrittenBy(o)}
+	if !sub.Overwrite && owner != nil {
+		_, err := owner.standing(ctx)
+		found.passesOver = !errors.Is(err, store.ErrNotFound) && !errors.Is(err, errDamaged)
+	}
 	if sub.Overwrite && len(c.objects) > 0 && !sub.Given.IsZero() {
-		found.replaces, found.given, found.givenDirectory, found.moved = c, sub.Given, sub.GivenDirectory, c.moves()
+		found.replaces, found.given, found.givenDirectory, found.moved = c, sub.Given, sub.GivenDirectory, c.moves(sub.GivenDirectory)
 	}
 	return found, nil
+}
+
+// checkNoOtherRelease refuses a new job that would delete the saved rounds of an earlier release's, unless it may overwrite.
+// It goes by the logs: such a job's claim has no hash and no copy, so it may be lost or name another job.
+func (c *contents) checkNoOtherRelease(ctx context.Context, claim Claim) error {
+	for _, o := range c.objects {
+		job := joblog.JobOf(o.Key)
+		if claim.Overwrite || o.Key != joblog.Key(job, 1) {
+			continue
+		}
+		log := &joblog.History{Job: job}
+		if err := log.CatchUp(ctx, c.store); err != nil && !isUnusable(err) {
+			return err
+		}
+		if !log.Resumable() && log.EverSaved() {
+			return refusal("%s holds saved rounds of the job %s of another release of Lockstep, whose claim in %s is lost or damaged: "+
+				"restore that and finish the job with that release, choose another output location, or give --overwrite", c.store.URL(""), job, claimPrefix)
+		}
+	}
+	return nil
 }
 
 // checkNoLinkStays refuses a location with a partition that is a symbolic link, through
@@ -156,22 +182,6 @@ func (c *contents) find(ctx context.Context, owner *Owner, sub Submission) (*Fou
 	}
 	standing.Follows, err = c.lastClaimant(ctx, owner)
 	return found, err
-}
-
-// standing is Owner.standing, but a command without Overwrite also passes over its own claim with Overwrite, if that has
-// no log. Such a claim names no inputs, so it would let the command replace an output whatever has become of those.
-func (sub Submission) standing(ctx context.Context, o *Owner) (_ *Owner, err error) {
-	for {
-		if o, err = o.standing(ctx); err != nil || sub.Overwrite || !o.Overwrite || !sub.spelledAs(o.Claim).isCommandOf(o.Claim) {
-			return o, err
-		}
-		if begun, err := o.hasBegun(ctx); begun || err != nil {
-			return o, err
-		}
-		if o, err = o.displaced(ctx); err != nil {
-			return nil, err
-		}
-	}
 }
 
 // spelledAs returns the submission with a claim's ranks, and with its spelling of the arguments.
@@ -316,7 +326,7 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	if err := c.admit(ctx, o.Claim, others); err != nil || !o.Overwrite {
 		return found, err
 	}
-	return found, o.checkNotRestored(ctx, others)
+	return found, o.checkNotRestored(ctx, log, others)
 }
 
 // isCommandOf reports whether a claim is for this command, whatever its inputs were.

@@ -53,14 +53,15 @@ func (p period) has(t time.Time) bool { return t.After(p.since) && !t.After(p.un
 type moves struct {
 	location, work time.Time // as store.MovedAt returns them
 	entries        time.Time // when the location last gained or lost one
+	none           bool      // it and its working folder have the entries that they had when the command was given
 }
 
 // moves must be asked before the command writes to the location.
-func (c *contents) moves() moves {
+func (c *contents) moves(givenDirectory string) moves {
 	if !slices.ContainsFunc(c.objects, func(o store.Object) bool { return isSuccess(o) || joblog.JobOf(o.Key) != 0 }) {
 		return moves{}
 	}
-	return moves{store.MovedAt(c.store, ""), store.MovedAt(c.store, joblog.WorkPrefix), store.EntriesChangedAt(c.store)}
+	return moves{store.MovedAt(c.store, ""), store.MovedAt(c.store, joblog.WorkPrefix), store.EntriesChangedAt(c.store), store.HasSameEntries(givenDirectory, c.store.URL(""))}
 }
 
 // wasMovedIn tells a move in p from a chmod, which leaves the same directory in place with the same entries.
@@ -78,7 +79,7 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 	if f.givenDirectory != "" && !store.IsSameDirectory(f.givenDirectory, f.Store.URL("")) {
 		heldUp.since = time.Time{} // All that is in another directory has come since, whatever its times.
 	}
-	later, err := f.replaces.hasWorkOf(ctx, heldUp, heldUp.has(f.moved.entries))
+	later, err := f.replaces.hasWorkOf(ctx, heldUp, f.moved)
 	if !later && err == nil {
 		later, err = f.followsALaterCommand(ctx, earliest.Add(-time.Since(f.given)))
 	}
@@ -122,8 +123,13 @@ func hasSaved(ctx context.Context, s store.Store, job wire.Job) (bool, error) {
 // whether _SUCCESS appeared in p and its job is not known to have begun before.
 //
 // A file's time also moves with a chmod, or a backup by hard links. But then nothing is born, and the location has no new entries.
-func (c *contents) hasWorkOf(ctx context.Context, p period, newEntries bool) (bool, error) {
-	wasThere := func(key string) bool { return !newEntries && store.BornBefore(c.store, key, p.since) }
+func (c *contents) hasWorkOf(ctx context.Context, p period, moved moves) (bool, error) {
+	wasThere := func(key string) bool {
+		if keepsBirths := store.BornBefore(c.store, key, p.until); !keepsBirths {
+			return moved.none && !p.has(moved.entries)
+		}
+		return !p.has(moved.entries) && store.BornBefore(c.store, key, p.since)
+	}
 	mayBeLater := slices.ContainsFunc(c.objects, isSuccess) && !wasThere(SuccessKey)
 	for _, o := range c.objects {
 		job := joblog.JobOf(o.Key)

@@ -32,25 +32,42 @@ func CheckNotNested(ctx context.Context, url string) error {
 	return nil
 }
 
-// CheckNotInOutput refuses a new job anywhere below a finished output, since many readers take every folder for a part of that.
+// CheckNotInOutput refuses a new job anywhere below another job's location, since many readers take every folder for a part of that.
 func CheckNotInOutput(ctx context.Context, s store.Store) error {
 	url := s.URL("")
-	if inTable.MatchString(store.Canonical(url)) {
-		return nil // The table may have been made of an output. Its readers go by its log.
-	}
 	// Submit refuses a location that may not be read.
 	if begun, err := isHeld(ctx, s); begun || errors.Is(err, fs.ErrPermission) {
 		return nil
 	} else if err != nil {
 		return refusal("cannot use %s for the output: %w", url, err)
 	}
+	return checkNothingAbove(ctx, url)
+}
+
+// CheckStillNotInOutput follows Begin. A job above this one lists its location after its claim, so one of the two sees the other.
+func (f *Found) CheckStillNotInOutput(ctx context.Context) error {
+	if !f.unclaimed || len(f.overwrites) > 0 {
+		return nil
+	}
+	err := checkNothingAbove(ctx, f.Store.URL(""))
+	if isRefusal(err) {
+		_ = f.Store.Remove(ctx, []string{inUseKey(f.Job)})
+	}
+	return err
+}
+
+func checkNothingAbove(ctx context.Context, url string) error {
+	if inTable.MatchString(store.Canonical(url)) {
+		return nil // The table may have been made of an output. Its readers go by its log.
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	for dir := range above(url) {
 		g.Go(func() error {
-			if finished, err := holdsFinishedOutput(ctx, dir+"/"); !finished {
+			if held, err := holdsOutput(ctx, dir+"/"); !held {
 				return err
 			}
-			return refusal("%s would be a folder of the output in %s, and add rows to it: choose another output location", url, dir)
+			return refusal("%s would be a folder of the output in %s, and add rows to it: choose another output location, "+
+				"or if that job is no longer wanted, remove its %s and its output", url, dir, joblog.WorkPrefix)
 		})
 	}
 	return g.Wait()
@@ -86,30 +103,18 @@ func holdsOutput(ctx context.Context, url string) (bool, error) {
 	if err != nil {
 		return false, refusal("%w", err)
 	}
-	held, err := isHeld(ctx, s)
-	if held || err != nil && !errors.Is(err, fs.ErrPermission) {
+	// ErrOnlyFolders refuses the job at its own next listing.
+	isClosed := func(err error) bool { return errors.Is(err, fs.ErrPermission) || errors.Is(err, store.ErrOnlyFolders) }
+	if held, err := isHeld(ctx, s); held || err != nil && !isClosed(err) {
 		return held, err
 	}
-	return hasJobsSuccess(ctx, s)
-}
-
-// holdsFinishedOutput lists a bucket first, so that as a rule it asks for no object that it may not read.
-func holdsFinishedOutput(ctx context.Context, url string) (bool, error) {
-	s, err := store.Open(ctx, url)
-	if err != nil {
-		return false, refusal("%w", err)
-	}
-	if !path.IsAbs(url) {
-		if listed, err := s.List(ctx, SuccessKey); errors.Is(err, fs.ErrPermission) || errors.Is(err, store.ErrOnlyFolders) { // The latter refuses the job at its next listing.
+	if !path.IsAbs(url) { // A bucket is listed first, so that as a rule no object is asked for that may not be read.
+		if listed, err := s.List(ctx, SuccessKey); isClosed(err) {
 			return false, nil
 		} else if len(listed) == 0 {
 			return false, err
 		}
 	}
-	return hasJobsSuccess(ctx, s)
-}
-
-func hasJobsSuccess(ctx context.Context, s store.Store) (bool, error) {
 	m, err := readManifest(ctx, s)
 	if errors.Is(err, fs.ErrPermission) {
 		return false, nil

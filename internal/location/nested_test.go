@@ -122,11 +122,16 @@ func TestNoJobBeginsInAFolderOfAFinishedOutput(t *testing.T) {
 	}
 }
 
-func TestGapAJobCanBeginInAFolderOfAnUnfinishedJob(t *testing.T) {
-	outer := t.TempDir()
-	noError(t, beginIn(t.Context(), outer, directly, noPlan))
-	if err := location.CheckNotInOutput(t.Context(), openDirectory(t, outer+"/sample")); err != nil {
-		t.Errorf("this gap has closed, so take it off the known issues: %v", err)
+func TestNoJobBeginsInAFolderOfAnUnfinishedJob(t *testing.T) {
+	ctx, outer := t.Context(), t.TempDir()
+	inner := openDirectory(t, outer+"/sample")
+	found, err := location.Submit(ctx, inner, submission("inner", false))
+	noError(t, err, location.CheckNotInOutput(ctx, inner))
+	noError(t, found.Begin(ctx, func(context.Context) error { return beginIn(ctx, outer, directly, noPlan) }))
+	for _, err := range []error{found.CheckStillNotInOutput(ctx), location.CheckNotInOutput(ctx, inner)} {
+		if !strings.Contains(fmt.Sprint(err), "would be a folder") {
+			t.Errorf("the inner job gets %v", err)
+		}
 	}
-	t.Log("expected failure: other readers will count both jobs' rows")
+	noError(t, beginIn(ctx, outer, directly, noPlan), location.CheckNotInOutput(ctx, openDirectory(t, outer+"/_sample")))
 }

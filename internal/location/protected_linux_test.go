@@ -83,3 +83,17 @@ func TestTheRootsOfTwoVolumesAreTwoDirectories(t *testing.T) {
 		t.Error("another machine's number for the device has counted")
 	}
 }
+
+func TestADirectoryIsKnownToBeClosedWithoutAWrite(t *testing.T) {
+	asOrdinaryUser(t, func() {
+		dir := t.TempDir()
+		for _, mode := range []os.FileMode{0o555, 0o755} {
+			noError(t, os.Chmod(dir, mode))
+			for _, out := range []string{dir, dir + "/new/out"} {
+				if err := store.CheckWritable(openDirectory(t, out)); (err == nil) != (mode == 0o755) {
+					t.Errorf("%s under mode %v: %v", out, mode, err)
+				}
+			}
+		}
+	})
+}

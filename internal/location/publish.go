@@ -28,6 +28,11 @@ const Publishers = 512
 // of the job's coordinators may do so at any time. If a file is gone or damaged,
 // the error wraps a control.Failure that asks for a rollback.
 func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
+	if store.IsDirectory(o.Store) { // A remover whose fence is open could put files back after this one has looked.
+		if err := o.Store.CloseFences(ctx); err != nil {
+			return fmt.Errorf("making way for the output: %w", err)
+		}
+	}
 	if err := o.withdraw(ctx, log); err != nil {
 		return fmt.Errorf("removing the files that were rolled back: %w", err)
 	}
@@ -279,7 +284,7 @@ func (o *Owner) checkPublishable(ctx context.Context, log *joblog.History, earli
 //
 // The earlier files go once the job's own have been hashed. In a directory that is now. S3 shows
 // no byte of an upload before it is published, so there they are returned, to be removed after that.
-func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (left []store.Object, _ error) {
+func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (left []store.Object, err error) {
 	if !o.Overwrite {
 		return nil, o.checkPublishable(ctx, log, nil)
 	}
@@ -293,7 +298,7 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	if len(earlier) == 0 {
 		return nil, o.checkPublishable(ctx, log, nil)
 	}
-	if err := o.checkNotRestored(ctx, earlier); err != nil {
+	if err := o.checkNotRestored(ctx, log, earlier); err != nil {
 		return nil, cmp.Or(o.checkInCharge(ctx, log), asFailure(err))
 	}
 	if err := o.checkPublishable(ctx, log, earlier); err != nil {
@@ -310,7 +315,7 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	}
 	foreign, err := c.foreign(ctx, earlier)
 	if err == nil && len(foreign) == 0 && marked {
-		err = c.keepManifest(ctx)
+		err = cmp.Or(c.keepManifest(ctx), checkPolicyAllows(ctx, o.Store, earlier))
 	}
 	switch {
 	case err != nil:
@@ -319,11 +324,16 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 		// If a later coordinator has rolled the job back, these could be its new files.
 		return nil, cmp.Or(o.checkInCharge(ctx, log), o.stray(foreign[0], nil))
 	case inDirectory:
-		return nil, o.removeIfInCharge(ctx, log, earlier)
+		err = o.removeIfInCharge(ctx, log, earlier)
 	case marked: // It is the last of them.
-		return earlier[:len(earlier)-1], o.removeIfInCharge(ctx, log, earlier[len(earlier)-1:])
+		left, err = earlier[:len(earlier)-1], o.removeIfInCharge(ctx, log, earlier[len(earlier)-1:])
+	default:
+		left, err = earlier, o.checkInCharge(ctx, log)
 	}
-	return earlier, o.checkInCharge(ctx, log)
+	if err == nil {
+		c.deleteChecks(ctx)
+	}
+	return left, err
 }
 
 // publishSuccess takes an inventory if success needs one, unless v names it already.

@@ -82,3 +82,17 @@ func TestStatusNamesAnotherNightsFileInABackup(t *testing.T) {
 		t.Errorf("the job has %s: %s", status.Status, status.Reason)
 	}
 }
+
+func TestPartitionsThatDifferOnlyInFormArePublishedOnlyWhereTheyStayApart(t *testing.T) {
+	for _, ignoresForm := range []bool{false, true} {
+		s := openDirectory(t, t.TempDir())
+		found := commitIn(t, s, false, "p=\u00e9", "p=e\u0301")
+		if ignoresForm { // as such a file system shows it
+			noError(t, os.Mkdir(s.URL("_lockstep/_lockstep-temp-e\u0301"), 0o755))
+		}
+		err := found.Publish(t.Context(), found.Log)
+		if visible := (&world{T: t, store: s}).keys("p="); strings.Contains(fmt.Sprint(err), "Unicode form") != ignoresForm || (len(visible) == 0) != ignoresForm {
+			t.Errorf("%q is visible, and it ends with %v", visible, err)
+		}
+	}
+}

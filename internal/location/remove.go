@@ -3,7 +3,10 @@ package location
 import (
 	"context"
 	"fmt"
+	"maps"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"lockstep/internal/joblog"
@@ -98,4 +101,22 @@ func takeOwnSuccessBack(ctx context.Context, s store.Store, job wire.Job) error 
 		return err
 	}
 	return c.takeSuccessBack(ctx, func(context.Context) error { return nil })
+}
+
+// checkPolicyAllows fails if a bucket's policy protects a kind of file that is about to be removed. S3 cannot be asked
+// that. So it is told to remove a decoy for each: a hidden key like a file's, with the id zero, which no job has.
+func checkPolicyAllows(ctx context.Context, s store.Store, files []store.Object) error {
+	decoys := map[string]string{}
+	for _, f := range files {
+		if !isSuccess(f) && !store.IsDirectory(s) {
+			decoys[joblog.SuffixOf(f.Key)] = "_" + strings.ReplaceAll(path.Base(f.Key), joblog.JobOf(f.Key).String(), wire.Job(0).String())
+		}
+	}
+	if len(decoys) == 0 {
+		return nil
+	}
+	if err := s.Remove(ctx, slices.Sorted(maps.Values(decoys))); err != nil {
+		return fmt.Errorf("the earlier output was left whole, since a trial of its removal has failed, which needs s3:DeleteObject: %w", err)
+	}
+	return nil
 }

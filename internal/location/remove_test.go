@@ -126,3 +126,18 @@ func TestASuccessThatIsStagedAgainIsFencedAgain(t *testing.T) {
 		})
 	})
 }
+
+func TestABucketThatProtectsParquetFilesKeepsTheEarlierOutput(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		earlier := w.finish("earlier", false)
+		p := w.untilCommit("job", true)
+		p.Store = refusing(w.store, "remove", ".parquet")
+		w.wakeAll()
+		if w.run(); p.err == nil || !w.succeeded(earlier) {
+			w.violate("it ends with %v, and leaves %q", p.err, w.keys(""))
+		}
+		if again := w.finish("job", true); again.job != p.job || w.commits != 2 {
+			w.violate("its command has not finished it")
+		}
+	})
+}

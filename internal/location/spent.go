@@ -10,8 +10,8 @@ import (
 	"lockstep/store"
 )
 
-// A claim lasts, but its Overwrite is good for one replacement. Another job's
-// output that is in the location after that was put there by someone who wants it.
+// A claim lasts, but its Overwrite is good for one replacement, of the jobs that were there when it began. Any
+// other output that is in the location was put there by someone who wants it.
 
 // spendOverwrite is for a job that has found nothing in view but its own files. It precedes
 // _SUCCESS, so that no job has finished without it, whatever becomes of its coordinator.
@@ -34,12 +34,12 @@ func (o *Owner) mayOverwrite(ctx context.Context) (bool, error) {
 	return err != nil || r.Status != report.Succeeded, unlessNotFound(err)
 }
 
-// checkNotRestored refuses the job if it may no longer overwrite, and any of others is still there.
-func (o *Owner) checkNotRestored(ctx context.Context, others []store.Object) error {
+// checkNotRestored refuses the job if it may not overwrite others, and any of them is still there.
+func (o *Owner) checkNotRestored(ctx context.Context, log *joblog.History, others []store.Object) error {
 	if len(others) == 0 {
 		return nil
 	}
-	if may, err := o.mayOverwrite(ctx); may || err != nil {
+	if may, err := o.mayOverwrite(ctx); may && !cameLater(log, others) || err != nil {
 		return err
 	}
 	// Another of the job's coordinators may have replaced them since they were listed.
@@ -54,6 +54,17 @@ func (o *Owner) checkNotRestored(ctx context.Context, others []store.Object) err
 	spent := o.Claim
 	spent.Overwrite = false
 	return c.admit(ctx, spent, slices.DeleteFunc(c.besides(o.Job, nil), func(x store.Object) bool { return !listed[x] || joblog.JobOf(x.Key) == o.Job }))
+}
+
+// cameLater reports whether any of objects is of a job that was not in the location when log began. An earlier release's does not say.
+func cameLater(log *joblog.History, objects []store.Object) bool {
+	if log.Leader == nil || log.Entries[0].Takeover.Replaces == nil {
+		return false
+	}
+	return slices.ContainsFunc(objects, func(o store.Object) bool {
+		job := joblog.JobOf(o.Key)
+		return job != 0 && !slices.Contains(log.Entries[0].Takeover.Replaces, job)
+	})
 }
 
 // asFailure is for a job that has run, which fails where a command would be refused.

@@ -87,3 +87,23 @@ func TestStatusDoesNotTakeADamagedSuccessForARestoredOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnfinishedOverwriteLeavesARestoredOutputAlone(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.finish("monday", false)
+		restore := w.backUp()
+		w.finish("tuesday", true)
+		p := w.untilCommit("wednesday", true)
+		restore()
+		again := w.submit("wednesday", false, forever)
+		if w.run(); again.job != 0 || again.err == nil {
+			w.violate("the plain command has ended with %v", again.err)
+		}
+		w.wakeAll()
+		if w.run(); p.err == nil || !strings.Contains(p.err.Error(), "give --overwrite") {
+			w.violate("the running job has ended with %v", p.err)
+		}
+		w.also = nil
+		w.finish("wednesday", true)
+	})
+}

@@ -128,7 +128,7 @@ func (o *Owner) noteRestored(ctx context.Context, snapshot *report.Snapshot, log
 	}
 	c, err := list(ctx, o.Store)
 	if err == nil && !c.spoilt(log) {
-		err = o.checkNotRestored(ctx, slices.DeleteFunc(c.objects, func(x store.Object) bool { return !isSuccess(x) }))
+		err = o.checkNotRestored(ctx, log, slices.DeleteFunc(c.objects, func(x store.Object) bool { return !isSuccess(x) }))
 	}
 	if isRefusal(err) {
 		snapshot.Status, snapshot.Reason, err = report.Failed, err.Error(), nil

@@ -3,11 +3,14 @@ package location_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"lockstep/internal/joblog"
 	"lockstep/internal/location"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
@@ -165,4 +168,39 @@ func requireWholeOutputOf(t *testing.T, s store.Store, job wire.Job) {
 		_, err := s.Get(t.Context(), key)
 		noError(t, err)
 	}
+}
+
+func TestAnEarlierReleasesRoundsOutlastHarmToItsClaim(t *testing.T) {
+	for name, claim := range map[string]string{"lost": "", "cut short": "{", "flipped": `{"number":1,"job":"0000000000000003"}`} {
+		ctx, s := t.Context(), newBucket()
+		body := []byte(`{"version":6,"revision":2,"number":1,"job":"1","takeover":{"ranks":1},"next":{"commit":true}}`)
+		noError(t, s.Put(ctx, joblog.Key(1, 1), fmt.Appendf(nil, `{"hash":%q,"entry":%s}`, store.Hash(body), body)))
+		if claim != "" {
+			noError(t, s.Put(ctx, "_lockstep/claims/00000001.json", []byte(claim)))
+		}
+		for _, overwrite := range []bool{false, true} {
+			if _, err := location.Submit(ctx, s, submission("job", overwrite)); (err == nil) != overwrite {
+				t.Errorf("%s: with overwrite %v, the command gets %v", name, overwrite, err)
+			}
+		}
+	}
+}
+
+func TestAJobResumesOverFilesThatWerePublishedAfterARestore(t *testing.T) {
+	simulate(t, realDirectory, 0, func(w *world) {
+		p := w.submit("job", false, forever)
+		p.slow = "publish part"
+		w.run()
+		w.dropLastEntry(p) // The backup was made when the files had been staged.
+		p.slow = "publish _SUCCESS"
+		w.run()
+		copied := w.keys("part-")[0] + ".bak"
+		_ = w.store.Put(w.Context(), copied)
+		if _, err := location.Submit(w.Context(), w.store, submission("job", false)); !strings.Contains(fmt.Sprint(err), copied) {
+			w.violate("beside a user's copy of a file, the command gets %v", err)
+		}
+		if w.drop(copied); w.finish("job", false).job != p.job {
+			w.violate("it was not resumed")
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,21 +26,28 @@ func (o *Owner) Tidy(ctx context.Context) error {
 	return g.Wait()
 }
 
+// isLitter matches objects that no job reads: an inventory's seal once it is published, and a
+// directory's staged file that was copied to a bucket. A directory does not list its own.
+var isLitter = regexp.MustCompile(`^(?:` + markerKey + `-[0-9a-f]+-sealed$|` + joblog.WorkPrefix + `staged/.*\.)`).MatchString
+
 func (o *Owner) deleteWorkingFiles(ctx context.Context) error {
 	objects, err := o.Store.List(ctx, joblog.WorkPrefix)
 	if err != nil {
 		return err
 	}
 	prefixes := map[string]bool{}
+	var litter []string
 	for _, object := range objects {
 		switch job := joblog.JobOf(object.Key); {
 		case job != o.Job && job != 0:
 			prefixes[joblog.JobPrefix(job)] = true
 		case strings.HasPrefix(object.Key, joblog.StatePrefix(o.Job)):
 			prefixes[joblog.StatePrefix(o.Job)] = true
+		case object.Key == joblog.ReserveKey(o.Job) || isLitter(object.Key):
+			litter = append(litter, object.Key)
 		}
 	}
-	if len(prefixes) == 0 {
+	if len(prefixes)+len(litter) == 0 {
 		return nil
 	}
 	// The log of a job that was passed over may be all that keeps this one from publishing again.
@@ -47,10 +55,23 @@ func (o *Owner) deleteWorkingFiles(ctx context.Context) error {
 		return err
 	}
 	var g errgroup.Group
+	if len(litter) > 0 {
+		g.Go(func() error { return o.Store.Remove(ctx, litter) })
+	}
 	for prefix := range prefixes {
 		g.Go(func() error { return o.Store.Delete(ctx, prefix) })
 	}
 	return g.Wait()
+}
+
+// deleteChecks removes the logs of the checks of an output that is being replaced. Until then, one that was killed looks like one that runs.
+func (c *contents) deleteChecks(ctx context.Context) {
+	var last string
+	for _, o := range c.objects {
+		if folder := checkFolder.FindString(o.Key); folder != "" && folder != last {
+			last, _ = folder, c.store.Delete(ctx, folder) // What stays only takes room.
+		}
+	}
 }
 
 // Abandon removes the uploads and checkpoints of a job that has lost its location, and a
@@ -69,5 +90,5 @@ func Abandon(ctx context.Context, s store.Store, job wire.Job) error {
 	}
 	uploads, listErr := s.ListStaged(ctx, "")
 	uploads = slices.DeleteFunc(uploads, func(u store.Staged) bool { return joblog.JobOf(u.Key) != job })
-	return errors.Join(err, takeErr, listErr, s.Discard(ctx, uploads), s.Delete(ctx, joblog.StatePrefix(job)))
+	return errors.Join(err, takeErr, listErr, s.Discard(ctx, uploads), s.Delete(ctx, joblog.StatePrefix(job)), s.Delete(ctx, joblog.ReserveKey(job)))
 }

@@ -15,7 +15,6 @@ An `--overwrite` was refused if the earlier output got a `cp -al`, a `chmod -R` 
 | Read the times before the plan | That only shortens the time in which a backup refuses the command |
 | Note the job's inodes as the command is given | A file system may give the same ones to the restored copy |
 
-**What is left.** A file system that tells no times of birth, as NFS may not, still refuses such a command once.
-`backup-refuses-an-overwrite-without-births.py` in `test/known` shows it on a ramfs.
+**Without times of birth**, as on a ramfs and some NFS, such a command was still refused. A command now notes, as it is given, when its location last gained or lost an entry, and a sum of the names in `_lockstep`. If both are the same later, the same jobs were there. We first noted only the two folders' times, but two outputs that were made in one tick of the kernel's clock then passed for each other. `TestABackupIsToldFromARestoreWithoutBirths` shows it on a ramfs.
 
 **Test.** `TestAnOverwriteTellsABackupFromARestore` in `internal/location` has three harmless commands and six restores.

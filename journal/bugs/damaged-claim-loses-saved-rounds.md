@@ -17,8 +17,7 @@ If a stopped job's claim was lost, or a digit of its id changed, the same comman
 
 A command that takes up a claim whose writer died between the two writes the second. A job that has a log does not replace a lost object, since that request could arrive after an emptying and give it the location back.
 
-**What is left.** A claim that an earlier release wrote stays one object with no hash.
-`TestGapOneBitOfAnEarlierReleasesClaimCostsItsJob` shows it.
+**An earlier release's claim** stays one object with no hash. We began to design a way to give such a job a new claim from its log, and then saw that this release resumes none of them anyway. The loss was that a new job began, and deleted rounds which that release could have finished. So a new job without `--overwrite` now reads the logs in its location, and is refused if one is another release's and has saved a round. `TestAnEarlierReleasesRoundsOutlastHarmToItsClaim` shows it.
 
 **Cost.** One more write before a job begins, and one more read wherever a claim is missing.
 

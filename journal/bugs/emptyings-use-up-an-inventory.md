@@ -12,3 +12,5 @@
 
 **Tries that failed.** We looked for a list that reading does not use up. Of an unfinished upload a store shows only its key, and the numbers, sizes and hashes of its parts. MinIO finds a key only for
 somebody who knows it already, and parts would need a request for every few bytes of a list that has over a hundred for each file. We did not build that.
+
+We also thought of keeping the list in an object outside the location, which no emptying would take. But a job changes nothing outside its location, and often has no right to.

@@ -6,6 +6,12 @@ A coordinator that was frozen as it published made files visible in a location t
 
 **Cause.** `Publish` moves files by their names, which a restore gives back. The next command calls a visible file foreign if its log has no commit, even if a saved round names it.
 
-**Open.** No fix has been tried yet. A resume could accept the files that its own saved rounds name.
+**Fix.** A command that resumes an unfinished job takes the visible files with that job's id for its own. Publishing already keeps those that the log commits, and removes the others behind its fence.
 
-**Test.** [Its script](../../test/known/testdata/slow/frozen-publisher-blocks-a-restored-job.py) is expected to fail. `make known` runs it.
+Accepting only the files of saved rounds would not do, since the backup may hold files that were staged and not yet saved. The id alone would not either: a user's `part-….parquet.bak` has it too. So the suffix must be `.parquet`, or that of a file in the log.
+
+Nothing can keep the publisher from making those files visible, since it had seen the commit. They have no `_SUCCESS`.
+
+**Cost.** None.
+
+**Test.** `TestAJobResumesOverFilesThatWerePublishedAfterARestore` in `internal/location`.

@@ -17,8 +17,9 @@ The entry is the fence. If an earlier coordinator has saved any of those files m
 | Remove them as the job fails | Without an entry nothing is fenced, and a full disk takes none |
 | Remove them at every takeover | A coordinator that follows a failed one keeps its workers, whose files may yet be saved |
 
-**What is left.** The entry itself needs a few kilobytes. Attempts that are given up within one run keep their room until the job is resumed or succeeds, and so do those of another job that `--overwrite` replaces. On S3 all of them wait for the job's success.
-`TestGapAnAttemptThatIsGivenUpKeepsItsRoomWhileTheJobRuns` shows it within one run.
+**Within one run.** The same rule now serves the entry that ends an attempt, if that is given up or its round has lost a worker. The coordinator lists the staged files that no entry saves, writes the entry, and removes them. It compares handles, since a replacement stages the same names as the worker before it. It lists only before its first try at the entry: by a second, a successor may have found the first and begun the next attempt. `TestAnAttemptThatIsGivenUpFreesItsRoomWhileTheJobRuns` shows it.
+
+**What stays.** Checkpoints and spills stay until the job commits or is resumed, and so do the files of another job that `--overwrite` replaces. On S3 all of them wait for the job's success. [A reserve](full-disk-keeps-its-unsaved-files.md) makes room for the entry.
 
 **Cost.** Two listings when a job is resumed.
 

@@ -14,4 +14,4 @@ and `TestFilesThatMayHideNeedAnInventoryThoughTheFirstWasStagedInAnotherStore` i
 
 **Cost.** None to other jobs. The copied job runs its rounds again from the first that staged a file.
 
-**Open.** On S3, the copies of the directory's staged files stay under `_lockstep/staged/`: `TestGapABucketKeepsTheCopyOfADirectorysStagedFile`.
+**Leftovers.** On S3, the copies of the directory's staged files stayed under `_lockstep/staged/`. A job that has succeeded now removes them: `TestABucketLosesTheCopyOfADirectorysStagedFile` in `internal/location`.

@@ -10,8 +10,8 @@ A job could write to a plain folder of a finished output, and readers of that ou
 
 **Tries that failed.** We first looked above from `Begin`. A test's model of a bucket then had a real bucket opened, and a dry run would not have told of the refusal. We then looked above before anything else, which turned the refusal of S3 Express into a failure, and made requests for a job that could not even read its own location.
 
-**What is left.** A job may still begin in a folder of an unfinished job, as before. Lockstep then refuses to read the outer directory whole, but other readers do not.
+**Below an unfinished job.** We had first let such a job begin, since release 08eb69c1 did and a test relied on it. But the outer `_SUCCESS` then stood over both jobs' rows. It is now refused too. The inner job looks above itself once more after its claim, and the outer lists its location after its own, so one of two that begin at once sees the other. That test, of the uploads of a job below, now uses a hidden folder. `TestNoJobBeginsInAFolderOfAnUnfinishedJob` shows the rule.
 
-**Cost.** A command reads its claims once more. A new job then makes one request for each directory above its location, side by side.
+**Cost.** A command reads its claims once more. The first job in a location then makes four requests for each directory above it.
 
 **Test.** `TestNoJobBeginsInAFolderOfAFinishedOutput` in `internal/location`, and `TestAnOutputInAFolderOfAnotherAddsNoRowsToIt` in `test/endtoend`.

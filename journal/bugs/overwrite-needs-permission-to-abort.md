@@ -13,4 +13,4 @@
 **Review.** The seal is published only where the marker would have been aborted, so only when nothing that the list names could still appear.
 On MinIO and versitygw, with aborts denied, the coordinator was killed at a file's completion, at `_SUCCESS`, and before and after the seal's completion and deletion.
 A takeover that found `_SUCCESS` still staged failed for the permission, as a takeover while publishing does at b816a44. No `_SUCCESS` stood over wrong files, and a job that had the permission then replaced the output each time.
-A coordinator that dies between publishing the seal and deleting it leaves an object of five bytes, `_lockstep/publishing-*-sealed`. No job reads it or removes it: `TestGapACoordinatorThatMayNotAbortAndDiesLeavesAnInventorysSealBehind`.
+A coordinator that dies between publishing the seal and deleting it leaves an object of five bytes, `_lockstep/publishing-*-sealed`. No job reads it, and the same command or the next job now removes it: `TestTheSealOfACoordinatorThatMayNotAbortAndDiesIsRemoved`.

@@ -15,3 +15,5 @@ No order of requests avoids it. The bytes that readers will get can be read only
 **Tries that failed.** Neither was built. Files could be completed under hidden names, read back and then copied, but a copy can be damaged as a part can, and [nothing fences a late one](success-alone-in-an-emptied-location.md). Putting the earlier `_SUCCESS` back would need the new files removed first, and those of the rounds that the rollback keeps exist nowhere else.
 
 We then built the remaining order: publish and recheck the new files, and only then remove the earlier `_SUCCESS` with its files. The model failed at its first seed, with that `_SUCCESS` over both jobs' files. Every overwrite would show doubled rows for a while, to spare a rare one a time without `_SUCCESS`. It was not kept.
+
+Then we built putting it back. On a loss the job destroyed all of its own files, published the kept copy of the earlier `_SUCCESS` behind the usual fence, and went back to its first round with a file. The model passed, with the job paused at every step of that. But `TestOverwriteWithAFrozenCoordinator` failed in all four of its runs: the check of the promises found saved rounds done again whose files the store had not lost. That gives up rounds that were confirmed as saved, to bring back a mark over files that are never in danger. And the time without `_SUCCESS` only gets shorter. It was not kept.

@@ -10,8 +10,9 @@ A job did all of its work before it found that a partition could not be publishe
 
 **Fix.** A new job is refused if a partition in its location is a link, unless that holds earlier files and so goes with them. Before the first file is published in a directory, and before any earlier one is removed, the job checks that no folder is a link, that each takes a file, that no two differ only in case where the file system ignores that, and that every staged file is there with its size.
 
-**What is left.** The values are known only once the rows are written, so a clash in case still fails the job at its end, now with no file visible. Names that a file system equates in another way, as by Unicode's normal forms, still show only in the listing before `_SUCCESS`.
-`partitions-that-clash-fail-at-the-end.py` in `test/known` shows both.
+**Unicode forms.** The check now also asks whether the file system finds a composed `é` by its decomposed name, and if so compares the folders in one form. On a FUSE file system that ignores both, either clash now fails the job with no file visible. `TestPartitionsThatDifferOnlyInFormArePublishedOnlyWhereTheyStayApart` shows it.
+
+Such a job fails only at its end, since the values are known only once the rows are written. No order of work could let it succeed there, so that is now a documented limit.
 
 **Cost.** One more walk over the partitions at the start, and one more look at each staged file.
 

@@ -8,8 +8,11 @@ An `--overwrite` removed a part of the earlier output and then failed, at an app
 
 **Fix.** Linux is asked, by `rmdir` on the file. It makes all its checks of a removal first, and only then finds that the file is no directory. On macOS we read owners and flags, which has been compiled but not run.
 
-**Still open.** A refusal that only a file server makes is not foreseen, as for root under NFS's `root_squash`. We had no such server to try.
+**A refusal that only the file server makes**, as for root under NFS's `root_squash`, cannot be foreseen. So the files now stay in the fence's bin until all have been moved there. If one is refused, the others are moved back, and `_SUCCESS` last.
+A paused remover could thus put files back after the next job had looked. So in a directory a job now also closes all fences before its first look.
 
-**Cost.** None.
+We thought of trying a removal on a second link to each file. A refused trial would leave that link for good, and a server may refuse the link and allow the removal. We had no NFS server, and tried the command on a FUSE file system that refuses one name: it failed with the earlier output whole, and succeeded once that was allowed.
 
-**Test.** `TestTheStickyBitHoldsForTheRootOfAUserNamespace` and `TestAnImmutableOrAppendOnlyFileIsNotRemovable`. Both need root.
+**Cost.** The room of the earlier files is freed when the last has been moved, or after a crash by the next command.
+
+**Test.** `TestARemovalThatIsRefusedUndoesThoseBeforeItUnlessItsFenceHasClosed` in `store`. `TestTheStickyBitHoldsForTheRootOfAUserNamespace` and `TestAnImmutableOrAppendOnlyFileIsNotRemovable` need root.

@@ -15,3 +15,5 @@ No request can close the rest. To fail after an emptying, it must depend on an o
 **Tries that failed.** `CopyObject` is the one request that writes a key only if another exists, so we tried making `_SUCCESS` a copy of an object under `_lockstep`. On versitygw 1.8.0 and on MinIO a copy without its source does fail. But both ignore `If-None-Match` on a copy, and replaced a `_SUCCESS` that was there. We then stalled versitygw as it opened the source, removed the source and wrote a later job's `_SUCCESS`: the old job's replaced it. That would trade a false mark in a location that nobody has claimed for one over a finished job's output. Amazon's S3 is documented to honour the condition, but we cannot test there. A condition on `_SUCCESS` itself needs a placeholder under that name, which readers would take for success.
 
 **Another try** was to use a copy only where a probe finds the condition honoured. SeaweedFS 4.18 does honour it: of six copies at once, one won, in each of 15 trials. We still did not build it. The next job stops a late `_SUCCESS` by aborting its upload, and nothing stops a copy that has read its source. So the mark could appear in a location that a new job has claimed, which today it cannot.
+
+**We then built it on the model**, with the next job or coordinator removing the copy's source. With a copy that is one step, the gap closed and `TestAnOldJobPausedAtAnyStepCannotSpoilANewOne` passed. With a copy that reads its source and lands later, ten of that test's stories failed: the old job's `_SUCCESS` appeared in a location that a new job had claimed. Four of them are plain overwrites with no emptying, which are safe today. We know of no server that promises the one step, and no probe could show it. It was not kept.

@@ -44,7 +44,7 @@ func TestAResumedJobFirstRemovesWhatItHadNotSaved(t *testing.T) {
 	}
 }
 
-func TestGapAnAttemptThatIsGivenUpKeepsItsRoomWhileTheJobRuns(t *testing.T) {
+func TestAnAttemptThatIsGivenUpFreesItsRoomWhileTheJobRuns(t *testing.T) {
 	t.Parallel()
 	job := lockstep.Job{Program: failingAt("", nil), Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
 	var gaveUp atomic.Bool
@@ -68,8 +68,19 @@ func TestGapAnAttemptThatIsGivenUpKeepsItsRoomWhileTheJobRuns(t *testing.T) {
 	if _, err := lockstep.Run(t.Context(), job); err != nil {
 		t.Fatal(err)
 	}
-	if n := staged.Load(); n < 2 {
-		t.Fatalf("%d files were staged in the last round: this gap has closed, so take it off the known issues", n)
+	if n := staged.Load(); n != 1 {
+		t.Errorf("the last round began beside %d staged files", n)
 	}
-	t.Log("expected failure: the file of an attempt that was given up is still there in the last round")
+}
+
+func TestAnUnfinishedJobKeepsRoomToBeResumed(t *testing.T) {
+	t.Parallel()
+	job := lockstep.Job{Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	for _, failsAt := range []string{"plan 2", "plan 2", ""} {
+		job.Program = failingAt(failsAt, os.ErrInvalid)
+		_, err := lockstep.Run(t.Context(), job)
+		if kept, _ := filepath.Glob(filepath.Join(job.Out, "_lockstep/*/reserve")); (len(kept) == 1) != (failsAt != "") {
+			t.Errorf("it ends with %v, and keeps %q", err, kept)
+		}
+	}
 }

@@ -29,7 +29,6 @@ const (
 // byChance are the slow scripts that show their bug in some runs only.
 var byChance = map[string]bool{
 	"crashes-still-ration-groups-into-failing.py":    true,
-	"frozen-publisher-blocks-a-restored-job.py":      true,
 	"hybrid-stalls-on-dropped-shortcuts.py":          true,
 	"large-dictionary-kills-small-workers.py":        true,
 	"large-waves-outlast-the-workers.py":             true,

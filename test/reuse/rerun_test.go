@@ -24,7 +24,7 @@ func run(t *testing.T, job *trial.Job, exit int, reason string, flags ...string)
 func TestAJobLeavesTheUploadsOfAJobBelowIt(t *testing.T) {
 	t.Parallel()
 	outerData, innerData := nights(t)
-	outer, inner := fourRounds.newJobAt(t, outerData, "outer", "x", true), fourRounds.newJobAt(t, innerData, "inner", "x/sub", true)
+	outer, inner := fourRounds.newJobAt(t, outerData, "outer", "x", true), fourRounds.newJobAt(t, innerData, "inner", "x/_sub", true)
 	var runs []*trial.Run
 	var gates []*gate
 	for _, job := range []*trial.Job{outer, inner} {

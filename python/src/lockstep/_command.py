@@ -10,6 +10,7 @@ import tempfile
 import termios
 import time
 import tty
+import zlib
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -88,9 +89,14 @@ def given_now(out: str) -> str:
     """Returns the time, and the directory that is at `out`, as cmd/lockstep/given.go reads them."""
     try:
         directory = os.stat(out)
-        return f"{time.time_ns()} {directory.st_ino} {directory.st_dev} {os.uname().nodename}"
     except (OSError, ValueError):
         return f"{time.time_ns()} 0"
+    try:
+        names = b"".join(sorted(os.listdir(os.fsencode(out) + b"/_lockstep")))
+        entries = f"\t{directory.st_mtime_ns}\t{zlib.crc32(names)}"
+    except OSError:
+        entries = ""
+    return f"{time.time_ns()} {directory.st_ino} {directory.st_dev} {os.uname().nodename}{entries}"
 
 
 def run(arguments: Sequence[str], show_progress: bool, given: str | None = None) -> Outcome:
