@@ -120,6 +120,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [dotdot-through-symlink](dotdot-through-symlink.md): `..` after a symbolic link named another directory than it does for every other program.
 - [doubled-slash-hides-what-a-location-holds](doubled-slash-hides-what-a-location-holds.md): A job wrote into somebody else's table if its output's URL had a doubled slash.
 - [doubled-slash-replaces-input](doubled-slash-replaces-input.md): A job replaced its own input if the output's URL had a doubled slash.
+- [dry-run-passes-an-output-that-cannot-be-written](dry-run-passes-an-output-that-cannot-be-written.md): A dry run ended with status 0 for a user who may not write to the output's directory, and the run was refused.
 - [dry-run-refuses-a-finished-job](dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
 - [dry-run-setting-passes-for-a-join](dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
 - [duckdb-array-with-null-is-damaged](duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
@@ -195,6 +196,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fuzz-fails-at-its-time-limit](fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [gateways-499-ends-a-job](gateways-499-ends-a-job.md): A gateway's status 425, 460 or 499 failed a job, or refused it if it met the first listing.
+- [gen-succeeds-without-a-nodes-files](gen-succeeds-without-a-nodes-files.md): If a launcher's node lacked the shared mount, `gen` wrote that node's files into the empty mount point and exited with 0.
+- [gen-writes-into-a-finished-output](gen-writes-into-a-finished-output.md): `gen --out` a folder of a finished output added rows to it for every reader that takes all folders.
 - [glob-behind-a-linked-directory-gains-a-column](glob-behind-a-linked-directory-gains-a-column.md): After `cd` through a link to `day=2024-01-01`, the glob `*.parquet` has the column `day`, which it lacked in 08eb69c1.
 - [glob-beside-a-table-fails-its-commit](glob-beside-a-table-fails-its-commit.md): A job that read `lake/*/monday.parquet` failed with "has changed since the job read it" when another writer committed to `lake/all`, of which it had read nothing.
 - [glob-reads-a-failed-spark-append](glob-reads-a-failed-spark-append.md): A glob such as `part*.parquet` or `day*/*.parquet` read the files of a Spark job that had not finished.
@@ -231,6 +234,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [input-rewritten-same-time](input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
 - [interrupted-after-success](interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
+- [interrupted-gen-leaves-half-a-table](interrupted-gen-leaves-half-a-table.md): After Ctrl-C, `gen` left some of a table's files, which a query read with status 0, and its own command was refused.
 - [job-and-its-copy-share-a-rendezvous](job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
 - [job-outlives-a-terminated-python](job-outlives-a-terminated-python.md): When a scheduler terminated a script, its job ran on unseen, and replaced the earlier output.
 - [job-takes-replies-from-its-copy](job-takes-replies-from-its-copy.md): A job and a copy of its location, resumed at once through one rendezvous, linked to each other's workers and committed each other's replies.
@@ -279,6 +283,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [links-that-drop-large-packets](links-that-drop-large-packets.md): A worker whose path dropped large packets stalled the job until the end of its life.
 - [list-flag-is-cut-at-a-newline](list-flag-is-cut-at-a-newline.md): A list of keys with one on each line was cut after the first, and the join was on that alone.
 - [list-in-a-note-gains-an-element](list-in-a-note-gains-an-element.md): A plan's note that pointed into itself was copied wrongly, with or without a fault.
+- [listed-iceberg-partition-with-a-space-is-refused](listed-iceberg-partition-with-a-space-is-refused.md): The list of live files that a refusal advises was itself refused, saying falsely that a path contradicts its file.
 - [listing-cut-before-its-body](listing-cut-before-its-body.md): A page of a listing that had no body was taken for the last, and files were left out of the join.
 - [listing-repeats-its-first-page](listing-repeats-its-first-page.md): A listing never ended if the store sent the same page again.
 - [loaded_state_shares_memory](loaded_state_shares_memory.md): Changing what one Load returned changed what another would.
@@ -376,9 +381,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [over-1000-uploads](over-1000-uploads.md): A location with over 1,000 uploads could not be listed on versitygw, so `--overwrite` failed after its commit.
 - [overlapping-refusals-cost-a-job-its-rounds](overlapping-refusals-cost-a-job-its-rounds.md): Two commands with `--overwrite` that were both refused, and overlapped, cost an unfinished job its saved rounds.
 - [overwrite-before-checking-staged](overwrite-before-checking-staged.md): `--overwrite` removed the earlier output before it found that one of its own files was damaged.
+- [overwrite-counts-from-after-its-build](overwrite-counts-from-after-its-build.md): An `--overwrite` deleted an output that was made or restored while it built its program or waited for a list of files.
 - [overwrite-deletes-through-a-planted-link](overwrite-deletes-through-a-planted-link.md): `--overwrite` deleted files outside its location, through a link that someone had planted there.
 - [overwrite-destroys-half-of-a-protected-output](overwrite-destroys-half-of-a-protected-output.md): `--overwrite` removed `_SUCCESS` and some partitions before it met a folder that it could not write to, and left neither output.
 - [overwrite-drops-saved-rounds](overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
+- [overwrite-from-live-files-blanks-the-partition](overwrite-from-live-files-blanks-the-partition.md): A Delta table that was overwritten from a dataset of its live files lost every value of its partition column.
 - [overwrite-from-own-files-drops-an-append](overwrite-from-own-files-drops-an-append.md): A job that read a list of a table's files and then overwrote the table removed the rows that another writer had committed meanwhile.
 - [overwrite-needs-permission-to-abort](overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
 - [overwrite-of-a-linked-copy-takes-the-original](overwrite-of-a-linked-copy-takes-the-original.md): A job in a directory of symbolic links to another output wrote its claim into that output, which then counted as failed.
@@ -389,6 +396,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-withdraws-success-before-damage-shows](overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
 - [own-partitions-change-type-in-the-next-job](own-partitions-change-type-in-the-next-job.md): A job that read another's partitioned output guessed the partition columns' types from the paths, so the strings `'1'` to `'22'` became numbers and booleans became strings.
 - [own-programs-differ-by-one-digit](own-programs-differ-by-one-digit.md): In one build of sixteen, a program that was put together from Lockstep's own functions, under the join's name, passed for the join.
+- [pandas-cannot-read-a-fixed-binary-output](pandas-cannot-read-a-fixed-binary-output.md): `pandas.read_parquet` raised on the whole output if a frame in memory had a `fixed_size_binary` column.
 - [pandas-cannot-read-the-join-of-a-polars-frame](pandas-cannot-read-the-join-of-a-polars-frame.md): pandas raised on an output that had a Polars frame's list of strings.
 - [pandas-dtype-of-one-file-cuts-the-others](pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
 - [pandas-rounds-a-column-that-a-file-lacks](pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
@@ -500,6 +508,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rewrite-of-repeated-text-kills-workers](rewrite-of-repeated-text-kills-workers.md): Giving one schema to a file with a million copies of a long string killed three workers for their memory, though `08eb69c1` committed that job.
 - [rewrite-scrambles-the-order-of-files](rewrite-scrambles-the-order-of-files.md): A rank's eleventh file of a round sorted before its third, so a Python job whose files were rewritten in one schema committed its sorted rows out of order.
 - [rewrite-with-the-old-time-and-no-etag](rewrite-with-the-old-time-and-no-etag.md): On a server that has no ETag for it, an input that was replaced by another of the same size and time passed for the old one.
+- [rollback-at-a-write-leaves-a-gap-in-the-log](rollback-at-a-write-leaves-a-gap-in-the-log.md): A store that went back to an earlier state between a coordinator's check of the log and its next write got the next command refused.
 - [rollback-missing-from-the-events](rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
 - [rounds_shrink_for_ever](rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
@@ -561,6 +570,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [spawned-processes-cannot-import](spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
 - [staged-success-is-lost](staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
 - [staggered-lives-are-never-replanned](staggered-lives-are-never-replanned.md): With `--recovery round`, one death could keep a round that was too long from being planned again.
+- [stale-iceberg-schema-undoes-a-migration](stale-iceberg-schema-undoes-a-migration.md): If another writer renamed a column and added one of the old name, an overwrite from an object that was loaded earlier moved the values into the new column.
 - [stale-list-still-drops-another-writers-rows](stale-list-still-drops-another-writers-rows.md): An overwrite from an old list of a table's files still removed a later commit's rows whenever the table's history did not show the list's age.
 - [stale-list-undoes-a-row-level-delete](stale-list-undoes-a-row-level-delete.md): An overwrite from a list of a table's files brought back rows that a delete file or a deletion vector had removed.
 - [stale-path-of-an-imported-file-drops-a-commit](stale-path-of-an-imported-file-drops-a-commit.md): An overwrite from a file that had left the table dropped another writer's rows, if the file was given by a path, a directory or a glob.
@@ -644,6 +654,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [undeclared-input-resumes-as-a-mixture](undeclared-input-resumes-as-a-mixture.md): A program that declares no inputs was stopped, its files were replaced, and the same command committed a sum of both nights.
 - [undeclared-program-that-imports-is-not-resumed](undeclared-program-that-imports-is-not-resumed.md): A failed Python job that declared no inputs and read none lost its saved rounds, because it imported pyarrow to make its output.
 - [unedited-go-program-is-another-job-elsewhere](unedited-go-program-is-another-job-elsewhere.md): The same source was refused as a changed program when it was run from another directory.
+- [unfinished-overwrite-deletes-a-restored-output](unfinished-overwrite-deletes-a-restored-output.md): An `--overwrite` that had failed or was still running deleted an output that was restored meanwhile, even if it was resumed without that flag.
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
 - [usurped-job-goes-back](usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
