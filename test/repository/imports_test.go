@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"internal/data/table"},
 	{"internal/data/hive", "internal/data/fit", "internal/data/arrow", "internal/data/huge"},
 	{"internal/data/parquet"},
-	{"internal/data/columnar", "internal/data/rare"},
+	{"internal/data/columnar", "internal/data/rare", "internal/data/julian"},
 	{"lab"},
 	{"internal/lab"},
 	{"locksteptest"},
