@@ -222,8 +222,11 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	// The command's own parser may have stopped before it came to this flag, or to the file that sets it.
 	first, lenient := pflag.NewFlagSet("", pflag.ContinueOnError), pflag.NewFlagSet("", pflag.ContinueOnError)
 	first.ParseErrorsAllowlist.UnknownFlags, lenient.ParseErrorsAllowlist.UnknownFlags = true, true
+	first.BoolP("help", "h", false, "") // Otherwise -how for --how would stop these too.
+	lenient.BoolP("help", "h", false, "")
+	line := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(word string) bool { return strings.HasPrefix(word, "---") || strings.HasPrefix(word, "--=") })
 	settings := first.String(envFileFlag, os.Getenv(role.VariableFor(envFileFlag)), "")
-	if _ = first.Parse(os.Args[1:]); startOf(*settings) != "" {
+	if _ = first.Parse(line); startOf(*settings) != "" {
 		_ = loadEnvironment(*settings, variablesOf(cmd.Root())) // The user has had an error already.
 	}
 	path := lenient.String("report", os.Getenv(role.VariableFor("report")), "")
@@ -232,7 +235,7 @@ func reportRefusal(cmd *cobra.Command, why error) {
 		lenient.String(name, os.Getenv(role.VariableFor(name)), "")
 	}
 	lenient.StringArray("table", []string{os.Getenv(role.VariableFor("table"))}, "")
-	_ = lenient.Parse(os.Args[1:])
+	_ = lenient.Parse(line)
 	if cmp.Or(checkOutside(cmd, "--report", *path, *out), checkNoInput(lenient, "--report", *path), checkNoProgramsInput(cmd, lenient, "--report", *path)) != nil {
 		return
 	}

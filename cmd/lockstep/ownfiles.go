@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -38,6 +40,9 @@ func isStandardStream(file string) bool {
 	})
 }
 
+// reportStart matches a report also if a full disk has cut it short.
+var reportStart = regexp.MustCompile(`^{"status":"(succeeded|failed|refused)","reason":"`)
+
 // isWrittenBy reports whether a file begins with a report or with an event, as the flag's would.
 func isWrittenBy(flag, file string) bool {
 	f, err := os.Open(file)
@@ -45,11 +50,15 @@ func isWrittenBy(flag, file string) bool {
 		return false
 	}
 	defer f.Close()
+	text := bufio.NewReader(f)
+	if start, _ := text.Peek(text.Size()); flag == "--report" && reportStart.Match(start) {
+		return true
+	}
 	var first struct {
 		Status             report.Status
 		Event, Incarnation json.RawMessage
 	}
-	_ = json.NewDecoder(f).Decode(&first) // Anything else leaves it empty.
+	_ = json.NewDecoder(text).Decode(&first) // Anything else leaves it empty.
 	if flag == "--events" {
 		return first.Event != nil && first.Incarnation != nil
 	}

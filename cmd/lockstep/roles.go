@@ -7,6 +7,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/platform/role"
+	"lockstep/internal/platform/submit"
 	"lockstep/internal/programs/benchmark"
 	"lockstep/internal/programs/verify"
 	"lockstep/internal/programs/workload"
@@ -33,8 +34,9 @@ func roleCommands() []*cobra.Command {
 
 // serveRole returns only if this process is not a worker or a coordinator. The
 // rendezvous and the relay are commands here, which have more flags than lockstep.Serve gives them.
+// A job's own are not, since they must not take a daemon's settings from the environment.
 func serveRole() {
-	if len(os.Args) == 1 || os.Args[1] != "rendezvous" && os.Args[1] != "relay" {
+	if len(os.Args) == 1 || os.Args[1] != "rendezvous" && os.Args[1] != "relay" || os.Getenv(submit.ChildVariable) != "" {
 		lab.Serve(programs...)
 	}
 }

@@ -18,8 +18,10 @@ import (
 	"lockstep/internal/platform/deploy"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/platform/submit"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/python"
 	"lockstep/internal/python/library"
+	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 	"lockstep/store"
 )
@@ -49,7 +51,7 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			program, args := lockstep.Program{Name: name}, []byte(text)
-			var err error
+			var err, guessed error
 			if isPython(paths[0]) {
 				program = python.Program
 				args, err = python.NewArgs(paths[0], text, out, func(imports []string) (*python.Remote, error) { return job.askPlatform(cmd.Context(), imports) })
@@ -65,7 +67,7 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 				}
 			} else {
 				var remove func()
-				arch, _ = archFor(cmd, job.function, arch) // A wrong guess only refuses the job.
+				arch, guessed = archFor(cmd, job.function, arch) // A wrong guess only refuses the job.
 				if remove, err = job.setExecutables(cmd.Context(), paths[0], arch); err == nil {
 					defer remove()
 				}
@@ -77,6 +79,9 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 				return refusal{err}
 			}
 			r, err := job.run(cmd.Context(), program, args, out)
+			if statusOf(err) == report.Refused && control.MayPass(guessed) {
+				return fmt.Errorf("%w. Try again, or give --arch: a wrong guess may be the only cause of this refusal (%s)", guessed, err.Error())
+			}
 			if err == nil {
 				display.Summary(cmd.OutOrStdout(), r, out)
 			}

@@ -22,7 +22,7 @@ func Compile(ctx context.Context, directory, system, processor, executable strin
 		cmd.Env = append(cmd.Environ(), env...)
 		printed, err := cmd.Output()
 		if err != nil {
-			return "", fmt.Errorf("go %s: %w\n%s", args[0], err, bytes.TrimSpace(complaints.Bytes()))
+			return "", MarkOutage(fmt.Errorf("go %s: %w\n%s", args[0], err, bytes.TrimSpace(complaints.Bytes())), complaints.Bytes())
 		}
 		return strings.TrimSpace(string(printed)), nil
 	}

@@ -120,3 +120,15 @@ def test_gap_a_finished_job_is_reported_while_no_node_answers():
         assert answer(launcher) == [1]
     except lockstep.Failed as failure:
         pytest.fail(str(failure))
+
+
+@pytest.mark.parametrize("launcher", ["sleep 600 & env", 'logged() { "$@" >>log 2>&1; false; }; logged'])
+def test_a_node_s_answer_counts_however_its_launcher_ends(launcher):
+    put("home/program.py", "# lockstep-input:\ndef step(r): r.write({'v': [1]})")
+    assert answer("exec") == answer(launcher, round_timeout="2m") == [1]
+
+
+def test_a_job_s_own_services_take_none_of_a_daemon_s_settings(monkeypatch):
+    put("home/program.py", "def step(r): r.write({'v': r.all_gather(1)})")
+    monkeypatch.setenv("LOCKSTEP_METRICS", "127.0.0.1:no-port")
+    assert answer("exec", workers=2) == [1] * 4

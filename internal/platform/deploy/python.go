@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+
+	"lockstep/internal/build"
 )
 
 // handler is a function's handler. Only a Python runtime looks at it.
@@ -76,8 +78,11 @@ func (p Python) install(ctx context.Context, directory string, arch Arch) error 
 	if p.Requirements != "" {
 		args = append(args, "--requirement", p.Requirements)
 	}
-	if output, err := exec.CommandContext(ctx, p.Local, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("installing wheels for Python %s with %s -m pip: %w\n%s", p.Version, p.Local, err, output)
+	log := filepath.Join(directory, "pip.log") // Only that tells an index that fails from one that lacks a package.
+	defer os.Remove(log)
+	if output, err := exec.CommandContext(ctx, p.Local, append(args, "--log", log)...).CombinedOutput(); err != nil {
+		logged, _ := os.ReadFile(log) // There is none without pip.
+		return build.MarkOutage(fmt.Errorf("installing wheels for Python %s with %s -m pip: %w\n%s", p.Version, p.Local, err, output), append(logged, output...))
 	}
 	return nil
 }

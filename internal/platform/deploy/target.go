@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 
+	"lockstep/internal/awserror"
 	"lockstep/internal/platform/launch"
 	"lockstep/store"
 )
@@ -89,8 +91,8 @@ func (t Target) update(ctx context.Context, name string, packed []byte, runtime 
 	return wait()
 }
 
-// askTimeout is how long a job waits to learn its function's processor.
-const askTimeout = 10 * time.Second
+// askTimeout is how long a job waits to learn its function's processor. It keeps asking meanwhile.
+const askTimeout, longestPause = 10 * time.Second, time.Second
 
 // ArchOf returns the processor of a list of functions, or "" if Lambda does not say. Beside an error, it returns that of the first.
 func ArchOf(ctx context.Context, functions string) (first Arch, _ error) {
@@ -100,13 +102,16 @@ func ArchOf(ctx context.Context, functions string) (first Arch, _ error) {
 	if err != nil {
 		return "", err
 	}
+	client := lambda.NewFromConfig(settings, func(o *lambda.Options) {
+		o.Retryer = retry.AddWithMaxAttempts(retry.AddWithMaxBackoffDelay(retry.NewStandard(), longestPause), int(askTimeout/longestPause))
+	})
 	for _, function := range launch.Functions(functions) {
-		answer, err := lambda.NewFromConfig(settings).GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &function})
+		own, err := architecturesOf(ctx, client, function)
 		if err != nil {
 			return first, fmt.Errorf("asking for the processor of function %q: %w", function, err)
 		}
 		for arch, name := range architectures {
-			if !slices.Contains(answer.Architectures, name) {
+			if !slices.Contains(own, name) {
 				continue
 			}
 			if first = cmp.Or(first, arch); first != arch {
@@ -115,6 +120,22 @@ func ArchOf(ctx context.Context, functions string) (first Arch, _ error) {
 		}
 	}
 	return first, nil
+}
+
+// architecturesOf needs either of two rights. A job's role has the first, and that of deploy the second.
+func architecturesOf(ctx context.Context, client *lambda.Client, function string) ([]types.Architecture, error) {
+	answer, err := client.GetFunctionConfiguration(ctx, &lambda.GetFunctionConfigurationInput{FunctionName: &function})
+	if err == nil {
+		return answer.Architectures, nil
+	}
+	if awserror.MayPass(err) {
+		return nil, err
+	}
+	whole, second := client.GetFunction(ctx, &lambda.GetFunctionInput{FunctionName: &function})
+	if second != nil || whole.Configuration == nil || len(whole.Configuration.Architectures) == 0 {
+		return nil, cmp.Or(second, err)
+	}
+	return whole.Configuration.Architectures, nil
 }
 
 func (c *Code) runtime() types.Runtime {

@@ -8,13 +8,14 @@ import (
 	"syscall"
 
 	"lockstep/internal/awserror"
+	"lockstep/internal/build"
 	"lockstep/internal/watchdog"
 	"lockstep/store"
 )
 
 // passing are the errors that say nothing against a job: the same command may work later.
 var passing = []error{
-	store.ErrUnavailable, store.ErrSilent, store.ErrChanged, watchdog.ErrStalled, context.Canceled, context.DeadlineExceeded,
+	store.ErrUnavailable, store.ErrSilent, store.ErrChanged, watchdog.ErrStalled, build.ErrOutage, context.Canceled, context.DeadlineExceeded,
 	// A disk or a network mount that is failing or full.
 	syscall.EIO, syscall.ESTALE, syscall.ETIMEDOUT, syscall.ENOTCONN, syscall.EHOSTDOWN, syscall.EHOSTUNREACH, syscall.ENOSPC, syscall.EDQUOT,
 	// A machine that is short of something which others hold.
