@@ -36,6 +36,8 @@ type Config struct {
 	Platform     launch.Config `json:"platform"`
 	// Run is the same for all coordinators of one run of a command, its standbys included. Only those share workers.
 	Run string `json:"run,omitempty"`
+	// Command is the first Run of a command that has standbys. By it they tell each other how their job has ended, and not a copy of it.
+	Command string `json:"command,omitempty"`
 	// Root is the public key of the coordinator's secret, by which a standby can tell that it has another.
 	Root []byte `json:"root,omitempty"`
 	// Takeover says that an earlier coordinator's workers may still be running.

@@ -66,10 +66,10 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 	defer stop(nil)
 	switch {
 	case c.Config.Stop:
-		defer c.tellOfStop(ctx)()
+		defer c.tell(ctx, stopped(c.Config.Job, c.Config))()
 	case c.Config.Succeeds != 0:
 		others := slices.DeleteFunc(slices.Clone(c.Config.Coordinators), func(a string) bool { return a == c.Address })
-		defer watchForStop(ctx, c.Authority, c.Config.Job, others, stop)()
+		defer watchForStop(ctx, c.Authority, stopped(c.Config.Job, c.Config), others, stop)()
 	}
 	r, err := c.run(ctx)
 	if errors.Is(context.Cause(ctx), ErrOver) && (r == nil || r.Epoch == 0) {
@@ -150,7 +150,7 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 		tidyCtx, cancel := context.WithTimeout(ctx, tidyTimeout)
 		defer cancel()
 		stored := *r // in case the tidying is left behind
-		watchdog.Wait(tidyCtx, func() { tidy(tidyCtx, d.owner, &stored, err) })
+		watchdog.Wait(tidyCtx, func() { c.tidy(tidyCtx, d.owner, &stored, err) })
 	}
 	stopAnnouncing()
 	return c.announceEnd(log, r, err), nil
@@ -174,7 +174,7 @@ func giveBack(ctx context.Context, o *location.Owner, r report.Report, refused e
 }
 
 // tidy stores the report of a job that has ended with result, and removes what is no longer needed.
-func tidy(ctx context.Context, o *location.Owner, r *report.Report, result error) {
+func (c *Coordinator) tidy(ctx context.Context, o *location.Owner, r *report.Report, result error) {
 	if errors.Is(result, location.ErrLost) {
 		_ = location.Abandon(ctx, o.Store, o.Job)
 		return
@@ -184,7 +184,11 @@ func tidy(ctx context.Context, o *location.Owner, r *report.Report, result error
 	if result == nil {
 		tidying.Go(func() { _ = o.Tidy(ctx) })
 	}
-	reportCtx, cancelReport := context.WithTimeout(ctx, reportTimeout)
+	timeout := reportTimeout
+	if result != nil && c.Config.Command != "" { // Only the report keeps a standby that is cut off from going on with the job.
+		timeout = tidyTimeout
+	}
+	reportCtx, cancelReport := context.WithTimeout(ctx, timeout)
 	defer cancelReport()
 	_ = o.WriteReport(reportCtx, r)
 }

@@ -26,7 +26,7 @@ const (
 	// A coordinator that has been replaced must let its workers go within its
 	// successor's reconnectGrace. Losing the location is rarer, and less urgent.
 	fenceInterval, claimInterval = time.Second, 5 * time.Second
-	// finalUsageTimeout is how long dismissed workers get to report their final usage.
+	// finalUsageTimeout is how long dismissed workers get to report their final usage, and the store to confirm an entry that is on its way.
 	finalUsageTimeout = time.Second
 	// publishGrace is how long a job that is interrupted after its commit may still publish.
 	publishGrace = 5 * time.Second
@@ -98,8 +98,8 @@ func (d *driver) run(interrupted context.Context) error {
 	d.lastSeen = time.Now()
 	d.origin = d.lastSeen.Add(-d.log.Clock())
 	d.readers = newReaders(d.Coordinator, d.log.Job)
-	s := &server{job: d.log.Job, run: d.Config.run(), epoch: d.log.Epoch, ranks: d.Config.Ranks, authority: d.Authority, driver: d}
-	if !d.Config.Stop { // Otherwise tellOfStop has the listener, and no worker is wanted.
+	s := &server{job: d.log.Job, run: d.Config.run(), epoch: d.log.Epoch, leader: leaderOf(d.log), ranks: d.Config.Ranks, authority: d.Authority, driver: d}
+	if !d.Config.Stop { // Otherwise tell has the listener, and no worker is wanted.
 		d.spawn(ctx, func() func() {
 			err := s.serve(ctx, d.Listener, s.handleIfRunning)
 			return func() { d.fail(err) }
@@ -147,7 +147,7 @@ func (d *driver) run(interrupted context.Context) error {
 }
 
 func (d *driver) done() bool {
-	return d.ended && (d.steppedDown() || d.machine.Connected() == 0 || time.Since(d.endedAt) > finalUsageTimeout)
+	return d.ended && (d.steppedDown() || d.machine.Connected() == 0 && !d.appending || time.Since(d.endedAt) > finalUsageTimeout)
 }
 
 func (d *driver) fail(err error) {

@@ -414,14 +414,3 @@ func TestEveryWorkerIsAskedToProbeWhileALinkIsStuck(t *testing.T) {
 		t.Errorf("long after the link has recovered, %v are asked", asked)
 	}
 }
-
-func TestGapAnInterruptedCoordinatorDoesNotCountASaveThatIsOnItsWay(t *testing.T) {
-	s := newHarness(t, 1)
-	s.finish(1)
-	s.Planned(&joblog.Plan{})
-	s.expect("Plan, save") // The store may have the entry by now.
-	s.fail(interruption)
-	if !slices.ContainsFunc(s.Actions, func(a Action) bool { _, ends := a.(End); return ends }) || s.log.Attempt.Round != 1 {
-		t.Error("this gap has closed, so take it off the known issues")
-	}
-}

@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
 	"lockstep/internal/worker"
+	"lockstep/store"
 )
 
 // copied returns the job of a copy of the location, whose next coordinator resumes it.
@@ -160,15 +161,20 @@ func TestOnlyTheRunningLoopOfItsOwnJobIsASignOfLifeToAStandby(t *testing.T) {
 	credential := it.Must(g.Authority.Issue(identity.Name{Role: identity.Coordinator}))
 	leader := leaderWatch{dialer: tls.Dialer{Config: credential.TLS(identity.Only(identity.Coordinator))}}
 	defer leader.keep(0)
-	if err := leader.call(t.Context(), g.job, g.address); err != nil {
+	log := &joblog.History{Job: g.job}
+	if err := log.CatchUp(t.Context(), it.Must(store.Open(t.Context(), g.out))); err != nil {
 		t.Fatal(err)
 	}
-	if leader.call(t.Context(), g.job+1, g.address) == nil {
+	log.Leader.Address = g.address
+	if err := leader.call(t.Context(), log); err != nil {
+		t.Fatal(err)
+	}
+	if leader.call(t.Context(), &joblog.History{Job: g.job + 1, Leader: log.Leader}) == nil {
 		t.Error("another job's standby takes it for its leader")
 	}
 	events.Lock()
 	defer events.Unlock()
-	for began := time.Now(); leader.call(t.Context(), g.job, g.address) == nil; time.Sleep(TickInterval) {
+	for began := time.Now(); leader.call(t.Context(), log) == nil; time.Sleep(TickInterval) {
 		if time.Since(began) > 20*time.Second {
 			t.Fatal("it seems alive though nobody reads its events")
 		}

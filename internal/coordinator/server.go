@@ -45,6 +45,7 @@ type server struct {
 	job       wire.Job
 	run       wire.Run
 	epoch     wire.Epoch
+	leader    wire.Peer
 	ranks     int
 	authority *identity.Authority
 	driver    *driver
@@ -61,7 +62,7 @@ func (s *server) revocationSignature(r control.Revocation) []byte {
 
 // serve accepts connections until ctx ends.
 func (s *server) serve(ctx context.Context, l net.Listener, handle func(context.Context, Conn, *listener.Conn, *tls.Config)) error {
-	credential, err := s.authority.Issue(identity.Name{Role: identity.Coordinator, Job: s.job})
+	credential, err := s.authority.Issue(identity.Name{Role: identity.Coordinator, Job: s.job, Peer: s.leader})
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,11 @@ import (
 	"encoding/json"
 	"errors"
 	"net"
+	"reflect"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
@@ -55,6 +58,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 	var config Config // of the takeover in this epoch
 	var epoch wire.Epoch
 	var start runStart
+	var rewound []string // runs whose workers may know of entries that the log no longer has
 	var heard time.Time
 	for seen := time.Now(); ; {
 		select {
@@ -77,7 +81,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		log.Job = owner.Job
 		var unanswered error
 		if log.Leader != nil {
-			if unanswered = leader.call(ctx, log.Job, log.Leader.Address); unanswered == nil {
+			if unanswered = leader.call(ctx, &log); unanswered == nil {
 				heard = time.Now()
 			}
 		}
@@ -87,6 +91,16 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		}
 		next := log.Next()
 		err = log.CatchUp(ctx, out)
+		_, unusable := errors.AsType[joblog.UnusableError](err)
+		if unusable && log.Leader == nil && time.Since(seen) >= leaderTimeout {
+			return Config{}, err
+		}
+		if unusable || unanswered != nil {
+			if restored := readIfRestored(ctx, out, &log); restored != nil {
+				log, epoch, start, rewound = *restored, 0, runStart{}, append(rewound, config.Run)
+				next, err = 0, nil
+			}
+		}
 		if err == nil {
 			start.see(&log, log.Next() != next)
 		}
@@ -96,15 +110,15 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 				return Config{}, err
 			}
 			endWatch()
-			endWatch = watchForStop(ctx, authority, log.Job, config.Coordinators, stop)
+			endWatch = watchForStop(ctx, authority, stopped(log.Job, config), config.Coordinators, stop)
 		}
-		if err != nil || log.Next() != next || unanswered == nil {
+		if err != nil && !unusable || log.Next() != next || unanswered == nil && (log.Leader != nil || !unusable) {
 			seen = time.Now()
 		}
 		if time.Since(seen) < leaderTimeout {
 			continue
 		}
-		if leader.said(ending{log.Job, log.Epoch}) {
+		if leader.said(ending{Job: log.Job, Epoch: log.Epoch}) {
 			return Config{}, ErrOver
 		}
 		switch r, err := owner.ReadReport(ctx); {
@@ -117,10 +131,31 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		if store.Canonical(config.Out) != store.Canonical(url) {
 			config.Out, config.Run, config.Coordinators = url, rand.Text(), nil
 		}
+		if slices.Contains(rewound, config.Run) {
+			config.Run = rand.Text()
+		}
 		config.Takeover, config.Job, config.Succeeds = true, log.Job, len(log.Entries)
 		config.Began, config.Heard = start.began(config.Began), heard
 		return config, context.Cause(ctx)
 	}
+}
+
+// readIfRestored returns the log as it is now, if that no longer has the last entry that was read of it.
+func readIfRestored(ctx context.Context, out store.Store, log *joblog.History) *joblog.History {
+	if log.Leader == nil {
+		return nil
+	}
+	last := log.Entries[len(log.Entries)-1]
+	if now, err := joblog.Read(ctx, out, log.Job, last.Number); err == nil && now.At == last.At && now.Follows == last.Follows && reflect.DeepEqual(now.Takeover, last.Takeover) {
+		return nil
+	} else if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return nil
+	}
+	restored := &joblog.History{Job: log.Job}
+	if restored.CatchUp(ctx, out) != nil || restored.Leader == nil {
+		return nil
+	}
+	return restored
 }
 
 // ForStandbyAt returns what Standby has returned, for a standby with some address. If the workers do not look for
@@ -166,13 +201,6 @@ func (s *runStart) began(logged time.Time) time.Time {
 	return logged
 }
 
-// ending is what a coordinator tells its standbys when the job has failed or been stopped.
-// Its report says so too, but the store may not take that in time.
-type ending struct {
-	Job   wire.Job   `json:"job"`
-	Epoch wire.Epoch `json:"epoch"`
-}
-
 // leaderWatch is a standby's view of the coordinator in charge.
 type leaderWatch struct {
 	dialer tls.Dialer
@@ -180,21 +208,26 @@ type leaderWatch struct {
 	conns []net.Conn
 }
 
-func (l *leaderWatch) call(ctx context.Context, job wire.Job, address string) error {
+func (l *leaderWatch) call(ctx context.Context, log *joblog.History) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
-	conn, err := l.dialer.DialContext(ctx, "tcp", address)
+	conn, err := l.dialer.DialContext(ctx, "tcp", log.Leader.Address)
 	if err != nil {
 		return err
 	}
-	// One that only tells of a stop names no job.
-	if name, _ := identity.NameOf(conn.(*tls.Conn).ConnectionState()); name.Job != job && name.Job != 0 {
+	// One that only tells of an ending names no job.
+	if name, _ := identity.NameOf(conn.(*tls.Conn).ConnectionState()); name.Job != 0 && (name.Job != log.Job || name.Peer != leaderOf(log)) {
 		_ = conn.Close()
-		return errors.New("another job's coordinator has the address")
+		return errors.New("the coordinator of another job, or of a copy, has the address")
 	}
 	l.keep(1)
 	l.conns = append(l.conns, conn)
 	return nil
+}
+
+// leaderOf is what the certificate of a log's leader says of it. A copy of the job has the same id, and may have the same epoch.
+func leaderOf(log *joblog.History) wire.Peer {
+	return wire.Peer{Incarnation: wire.Incarnation(xxh3.HashString(log.Leader.Nonce))}
 }
 
 // keep closes all but the last n connections.
@@ -238,7 +271,7 @@ func (d *driver) tellStandbys() {
 		return
 	}
 	for _, conn := range d.standbys {
-		_ = wire.WriteMessage(conn, ending{d.log.Job, d.log.Epoch})
+		_ = wire.WriteMessage(conn, ending{Job: d.log.Job, Epoch: d.log.Epoch})
 	}
 	d.standbys = nil
 }

@@ -11,22 +11,45 @@ import (
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/report"
 )
 
-// If the coordinator in charge does not answer an interrupt, the command starts one with Config.Stop.
-// The store may take no entry of that one, so it also tells whoever calls that the job is stopped.
-// A standby calls the job's addresses all along, also while it is taking over.
+// A command and its standbys must learn how their job has ended even if one of them has lost the store. So each
+// calls the other's addresses all along, and whoever ends the job tells those who call.
+//
+// If the coordinator in charge does not answer an interrupt, the command starts one with Config.Stop for that.
 
-// stopNotice is how long a coordinator that could not log the stop stays to be asked.
-const stopNotice = leaderTimeout + 2*standbyInterval
+const (
+	// stopNotice is how long a coordinator that could not log the stop stays to be asked.
+	stopNotice = leaderTimeout + 2*standbyInterval
+	// successNotice is that for a standby that has finished the job. Its end has cut the command's last call short.
+	successNotice = 4 * standbyInterval
+)
 
-// stopped is the ending of a job whoever leads it.
-func stopped(job wire.Job) ending { return ending{Job: job} }
+// ending says how a job has ended. Its stored report says so too, but the store may be away.
+type ending struct {
+	Job wire.Job `json:"job"`
+	// Epoch is set by the coordinator in charge, if the job has failed or been stopped.
+	Epoch wire.Epoch `json:"epoch"`
+	// Command is that of the Config otherwise. The job has then succeeded, or else is stopped whoever leads it.
+	Command   string         `json:"command,omitempty"`
+	Succeeded *report.Report `json:"succeeded,omitempty"`
+}
 
-// tellOfStop answers standbys until the function that it returns is called.
-func (c *Coordinator) tellOfStop(ctx context.Context) (end func()) {
+func stopped(job wire.Job, c Config) ending { return ending{Job: job, Command: c.Command} }
+
+// TellOfSuccess gives the job's command a moment to hear that this standby has finished it.
+func (c *Coordinator) TellOfSuccess(ctx context.Context, r *report.Report) {
+	ctx, cancel := context.WithTimeout(ctx, successNotice)
+	defer cancel()
+	defer c.tell(ctx, ending{Job: r.Job, Command: c.Config.Command, Succeeded: r})()
+	<-ctx.Done()
+}
+
+// tell answers callers until the function that it returns is called.
+func (c *Coordinator) tell(ctx context.Context, word ending) (end func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	word, acceptor := stopped(c.Config.Job), listener.NewAcceptor(2*c.Config.Ranks+spareUnauthenticated)
+	acceptor := listener.NewAcceptor(2*c.Config.Ranks + spareUnauthenticated)
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		credential, err := c.Authority.Issue(identity.Name{Role: identity.Coordinator})
@@ -44,39 +67,59 @@ func (c *Coordinator) tellOfStop(ctx context.Context) (end func()) {
 	}
 }
 
-// watchForStop calls stop if a coordinator at one of the addresses says that the job is stopped.
-// It does so until the function that it returns is called.
-func watchForStop(ctx context.Context, authority *identity.Authority, job wire.Job, addresses []string, stop context.CancelCauseFunc) (end func()) {
+// watchForStop calls stop if a coordinator at one of the addresses tells of an ending.
+func watchForStop(ctx context.Context, authority *identity.Authority, want ending, addresses []string, stop context.CancelCauseFunc) (end func()) {
+	return keepCalling(ctx, authority, addresses, func(wire.Job) {}, func(got ending) {
+		if got == want {
+			stop(ErrOver)
+		}
+	})
+}
+
+// WatchStandbys is for a command. It calls leads every few seconds while a standby is in charge of some job, and succeeded when one has finished the command's.
+func WatchStandbys(ctx context.Context, authority *identity.Authority, command string, standbys []string, leads func(wire.Job), succeeded func(*report.Report)) (end func()) {
+	return keepCalling(ctx, authority, standbys, leads, func(got ending) {
+		if got.Command == command && got.Succeeded != nil {
+			succeeded(got.Succeeded)
+		}
+	})
+}
+
+// keepCalling passes on what coordinators at some addresses lead and say, until the function that it returns is called.
+func keepCalling(ctx context.Context, authority *identity.Authority, addresses []string, leads func(wire.Job), says func(ending)) (end func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	credential, err := authority.Issue(identity.Name{Role: identity.Coordinator})
 	if err != nil {
-		stop(err)
-		return cancel
+		return cancel // No coordinator can serve then either.
 	}
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: leaderTimeout}, Config: credential.TLS(identity.Only(identity.Coordinator))}
-	isStopped := func(address string) bool {
+	call := func(address string) {
 		conn, err := dialer.DialContext(ctx, "tcp", address)
 		if err != nil {
-			return false
+			return
 		}
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		if name, _ := identity.NameOf(conn.(*tls.Conn).ConnectionState()); name.Job != 0 {
+			leads(name.Job)
+		}
 		// The one in charge says nothing, and may be gone without a word.
 		_ = conn.SetReadDeadline(time.Now().Add(leaderTimeout))
 		var got ending
-		return wire.ReadMessage(conn, control.MaxHello(0), &got) == nil && got == stopped(job)
+		if wire.ReadMessage(conn, control.MaxMessage, &got) == nil {
+			says(got)
+		}
 	}
 	var calling sync.WaitGroup
 	for _, address := range addresses {
 		calling.Go(func() {
-			for !isStopped(address) {
+			for ctx.Err() == nil {
+				call(address)
 				select {
 				case <-ctx.Done():
-					return
 				case <-time.After(standbyInterval):
 				}
 			}
-			stop(ErrOver)
 		})
 	}
 	return func() {

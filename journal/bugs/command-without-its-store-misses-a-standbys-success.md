@@ -5,9 +5,11 @@ failed after 103 s, and after 70 s if its coordinator had been killed. Its repor
 
 **Cause.** The command learns of a job only from its own coordinators and from the store. A standby tells it nothing.
 
-**Open.** The standby would have to report to the command, which takes a new protocol, and that was not tried. To wait without end would hang every job whose store is really gone.
-Nothing is lost: `lockstep status` on a machine that has the store says that the job has succeeded.
+**First.** The command only [said that it cannot tell](../giving-up.md#a-command-that-cannot-tell). To wait without end would hang every job whose store is really gone.
 
-**Test.** `command-loses-the-store-while-a-standby-finishes.py` in `test/known`, which is expected to fail.
+**Fix.** A standby already called the command's addresses to hear of a stop. The command now calls its standbys in the same way. While one leads the job, the command does not give up for its own coordinators'
+lack of the store. A standby that has finished stays for 2 s and gives its report to whoever calls. The command uses that only if the store still does not answer.
 
-**Since then.** The status is still 1, but the command [says that it cannot tell](../giving-up.md#a-command-that-cannot-tell) whether the job has succeeded, and the script requires that.
+**Cost.** The command dials each standby twice a second, and a standby that has finished the job ends 2 s later. A command that reaches neither still says that it cannot tell.
+
+**Tests.** `TestACommandWithoutItsStoreWaitsForAStandbyOnlyWhileThatLeads` and `TestACommandHearsThatItsStandbyLeadsAndHasSucceeded`.

@@ -12,3 +12,6 @@ When no node could be had, the command of a finished Python job under `--launche
 `test_gap_a_finished_job_is_reported_while_no_node_answers` shows it.
 
 **Test.** `test_a_finished_job_s_command_says_that_it_cannot_tell_while_no_node_answers`.
+
+**Weighed since, and not built.** The submitter's machine could answer if it has exactly the libraries and variables that the job had. But it also has those if only the nodes have changed, as when the launcher's script
+begins to set a variable. An independent test had already got an old answer with status 0 in just that way, when the submitter answered by mistake. Comparing the launcher's line too would miss an edit of its script.

@@ -6,6 +6,11 @@ A standby neither took over nor ended if its job had been restored and resumed w
 
 **Cause.** It keeps the history that it has read. The next entry does not follow that, and any error in reading counts as a sign of life.
 
-**Open.** No fix has been tried yet. It could read the log anew after an entry that does not fit.
+**Fix.** If an entry does not fit, or the leader does not answer, the standby looks whether the last entry that it read is still there, and if not reads the log anew. The second condition is for a restored log that is
+still shorter, in which nothing fails to fit. An entry that stays unusable is no longer a sign of life.
 
-**Test.** [Its script](../../test/known/testdata/slow/standby-of-a-restored-log-waits-for-ever.py) is expected to fail. `make known` runs it.
+A standby that has seen a log go back, and takes over from the same run, begins a run of its own. So [that run's woken workers](restored-log-still-adopts-a-frozen-runs-workers.md) cannot reach its own. One that was started after the restore cannot know of it.
+
+**Cost.** One more read twice a second while the leader is silent.
+
+**Test.** `TestAStandbyReadsARestoredLogAnew`.

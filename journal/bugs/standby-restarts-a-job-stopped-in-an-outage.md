@@ -12,3 +12,8 @@ A standby calls the job's addresses all along: while it waits, while it tries fo
 
 **Cost.** A standby dials each of the submitter's four addresses up to twice a second. If the stop cannot be logged, Ctrl-C takes at least 4 s more.
 A standby that can reach neither the store nor the submitter in those seconds cannot tell a stop from a lost machine, and finishes the job as it is meant to.
+
+**Narrowed since.** A standby that is cut off learns of the stop later, from the stored report. But a coordinator gave the store only 1 s for that, so a short hiccup was enough. With standbys it now gives 5 s,
+which also makes the command start the coordinator that tries for 10 s more. The test is `TestASlowStoreStillGetsTheStopOfAJobWithStandbys`.
+
+**Open.** If the submitter reaches neither the store nor the standby for all that time, nothing leaves its machine, and the standby sees just what a lost machine would show. Only a process that outlives the command could tell it later.

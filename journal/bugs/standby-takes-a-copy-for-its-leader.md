@@ -6,6 +6,10 @@ A standby did not take over while a copy of its job ran on its dead leader's por
 
 **Cause.** It compares only the job, which a copy shares.
 
-**Open.** No fix has been tried yet. It could compare the takeover's nonce.
+**Fix.** A leader's certificate has a hash of its takeover's nonce. The epoch would not do, since a copy can reach the same.
 
-**Test.** [Its script](../../test/known/testdata/slow/standby-takes-a-copy-for-its-leader.py) is expected to fail. `make known` runs it.
+The word of a stop had the same mistake: Ctrl-C to the copy could end the original's standby. It now names the command. The run would not do, since a standby may begin another.
+
+**Cost.** One more field in the logged configuration.
+
+**Test.** `TestAStandbyTakesOverThoughACopyHasItsLeadersPort`.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Open.** The interrupted command's own last line and report still count only the rounds that it knew to be saved: `TestGapAnInterruptedCoordinatorDoesNotCountASaveThatIsOnItsWay`. To wait for the reply would let a silent store hold up Ctrl-C.
+**Second fix.** The interrupted command's own last line and report still counted too few. To wait for the reply was thought to let a silent store hold up Ctrl-C, but a coordinator gives its workers a second
+anyway. It now gives the store the same second. And the command, which reads the status at its end, takes the rounds from there if it has heard of fewer. [A slow reader of the events](stopped-command-stalls-a-normal-users-job.md#the-spool) no longer delays it.
+`TestAnInterruptedCoordinatorCountsASaveThatIsOnItsWay` covers the first. A save that reaches the store after the command has ended cannot be counted by it.

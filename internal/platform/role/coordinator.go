@@ -158,6 +158,11 @@ func (f coordinatorFlags) run(ctx context.Context, programs []Program) (r *repor
 			break
 		}
 	}
+	if err == nil && r.Status == report.Succeeded && config.Command != "" {
+		if listener, err := net.Listen("tcp", f.listen); err == nil { // Otherwise only the store tells the command.
+			(&coordinator.Coordinator{Config: config, Authority: authority, Listener: listener}).TellOfSuccess(ctx, r)
+		}
+	}
 	return r, err
 }
 

@@ -78,13 +78,14 @@ func (l *coordinatorProcess) signal(s syscall.Signal) {
 	}
 }
 
-// notice is an event from a coordinator, its exit, or why it could not be started.
+// notice is an event from a coordinator, its exit, or why it could not be started. Without from, it is a standby's news.
 type notice struct {
-	from   *coordinatorProcess
-	event  event.Event
-	exited bool
-	status int
-	err    error
+	standby standbyNews
+	from    *coordinatorProcess
+	event   event.Event
+	exited  bool
+	status  int
+	err     error
 }
 
 // supervisor keeps one coordinator running. One goroutine owns it. That never waits
@@ -94,6 +95,7 @@ type supervisor struct {
 	job         Job
 	addresses   []Address
 	hasStandbys bool
+	standby     standbyNews // the last
 
 	notices chan notice
 	done    context.Context // ends when nobody reads notices any more
@@ -125,12 +127,16 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 	if err != nil {
 		return Stopped(job.Config, report.Refused, err)
 	}
-	job.Config.Coordinators = append(public(own), job.Config.Coordinators...)
-	job.Config.Run = rand.Text()
+	standbys := job.Config.Coordinators
+	job.Config.Coordinators, job.Config.Run = append(public(own), standbys...), rand.Text()
+	if len(standbys) > 0 {
+		job.Config.Command = job.Config.Run
+	}
 
 	done, finish := context.WithCancel(context.Background())
-	s := &supervisor{site: site, job: job, addresses: own, hasStandbys: len(job.Config.Coordinators) > addressCount, notices: make(chan notice, 1024), done: done}
+	s := &supervisor{site: site, job: job, addresses: own, hasStandbys: len(standbys) > 0, notices: make(chan notice, 1024), done: done}
 	defer watchdog.Wait(done, s.waiters.Wait) // A site that is frozen answers only by being closed.
+	defer s.watchStandbys(standbys)()
 	defer finish()
 
 	if err := s.startNext(); err != nil {
@@ -188,6 +194,9 @@ func (s *supervisor) unlessPublished(ctx context.Context, r *report.Report) *rep
 		}
 		return location.ReadStatus(ctx, out)
 	})
+	if err == nil && found.Job == s.saved.Job && found.RoundsSaved > r.RoundsSaved { // We may not have heard of its last saves.
+		r.RoundsSaved, r.Rounds, r.RowsOut, r.BytesOut, r.Files = found.RoundsSaved, found.Rounds, found.RowsOut, found.BytesOut, found.Files
+	}
 	_, damaged := errors.AsType[joblog.UnusableError](err)
 	unanswered := err != nil && !errors.Is(err, store.ErrNotFound) && !damaged
 	switch {
@@ -215,7 +224,7 @@ func (s *supervisor) replace(why string, crashed bool) error {
 	}
 	// Each may be lost before its own timeout, as the log does not show how long the others have waited.
 	s.lostAt = cmp.Or(s.lostAt, time.Now())
-	if timeout := s.job.Config.WithDefaults().RoundTimeout; time.Since(s.lostAt) > timeout {
+	if timeout := s.job.Config.WithDefaults().RoundTimeout; time.Since(s.lostAt) > timeout && !s.standbyHasJob() {
 		return fmt.Errorf("for over %v, one coordinator after another was lost without saving a round; the last %s", timeout, why)
 	}
 	s.job.Log("starting another coordinator: the last " + why)
@@ -291,18 +300,22 @@ func (s *supervisor) follow(ctx context.Context) (*report.Report, error) {
 			err = context.Cause(ctx)
 		case <-ticker.C:
 			s.silentFor++
-			if timeout := s.job.Config.WithDefaults().RoundTimeout; s.storeFailure != "" && !s.roundAt.IsZero() && time.Since(s.roundAt) > timeout {
+			if timeout := s.job.Config.WithDefaults().RoundTimeout; s.storeFailure != "" && !s.roundAt.IsZero() && time.Since(s.roundAt) > timeout && !s.standbyHasJob() {
 				err = fmt.Errorf("round %d was not saved within %v: the job is waiting for the store: %s", s.saved.Round+1, timeout, s.storeFailure)
+			} else if s.standbyHasFinished() {
+				err = errFinishedElsewhere
 			} else if s.silentFor >= silentTicks<<min(s.silences, mostDoublings) {
 				s.silences++
 				err = s.replace(fmt.Sprint("has been silent for ", time.Duration(s.silentFor)*tick), false)
 			}
 		case n := <-s.notices:
-			if n.err != nil {
+			if n.from == nil {
+				s.onStandby(n.standby)
+			} else if n.err != nil {
 				err = n.err
 			} else if n.exited {
 				err = s.onExit(n.from, n.status)
-			} else if r := s.onEvent(n.from, n.event); r != nil {
+			} else if r := s.onEvent(n.from, n.event); r != nil && (r.Status == report.Succeeded || !s.isNeedless(n.from)) {
 				return r, nil
 			}
 		}
@@ -394,6 +407,8 @@ func (s *supervisor) onExit(l *coordinatorProcess, status int) error {
 	switch newest := i == len(s.live); {
 	case status == role.ExitFenced && len(s.live) > 0, !newest:
 		return nil
+	case s.isNeedless(l):
+		return nil // Its silence starts another.
 	case status == role.ExitFenced && l.lostToStandby && s.takeBacks < mostTakeBacks:
 		s.takeBacks++ // The standby then stands by again.
 		return s.replace("lost the job to a standby", false)
@@ -435,7 +450,9 @@ func (s *supervisor) awaitReport(most time.Duration) *report.Report {
 		case <-timeout:
 			return nil
 		case n := <-s.notices:
-			if n.exited {
+			if n.from == nil {
+				s.onStandby(n.standby)
+			} else if n.exited {
 				s.live = slices.DeleteFunc(s.live, func(l *coordinatorProcess) bool { return l == n.from })
 			} else if r := s.onEvent(n.from, n.event); r != nil {
 				return r

@@ -112,8 +112,9 @@ func (r Remote) launcher(ctx context.Context) (*launch.Launcher, error) {
 // Run runs a job, with env added to its services' environment.
 func (r Remote) Run(ctx context.Context, s Submission, env []string) (*report.Report, error) {
 	s.Config.Rendezvous, s.Config.Coordinators = r.Rendezvous, r.Standbys
+	secret, err := r.secret()
+	s.Authority, _ = identity.NewAuthority(secret) // It fails as that has.
 	return s.Supervise(ctx, func(stdout io.Writer) (ClosingSite, error) {
-		secret, err := r.secret()
 		return &Local{Workers: r.Workers, Secret: secret, Host: r.Advertise, Port: r.FirstPort, Env: env, Events: stdout, Stderr: s.Progress}, err
 	}, false)
 }

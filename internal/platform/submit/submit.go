@@ -73,6 +73,8 @@ type Job struct {
 	// Executable has the program in it. It is this process's own if empty.
 	Executable string
 	Relays     int
+	// Authority, if not nil, lets the command call its standbys.
+	Authority *identity.Authority
 	// Watch is given each event of the coordinators, one at a time.
 	Watch func(event.Event)
 	// Log is told when a coordinator is replaced, and why.

@@ -1,0 +1,135 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lockstep/internal/joblog"
+	"lockstep/internal/proto/control"
+	it "lockstep/internal/proto/identity/identitytest"
+	"lockstep/internal/proto/wire"
+	"lockstep/internal/report"
+	"lockstep/store"
+)
+
+func TestAStandbyReadsARestoredLogAnew(t *testing.T) {
+	t.Parallel()
+	g, second := newLiveJob(t), it.Must(net.Listen("tcp4", it.AnyPort))
+	c := &Coordinator{
+		Config: Config{Settings: control.Settings{Out: g.out, Ranks: 1}, Run: "first"}, Address: "127.0.0.1:1", // where nobody answers
+		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+	}
+	job := it.Must(c.prepare(t.Context(), func(wire.Job) {})).Job
+	c.Config.Job, c.Config.Takeover, c.Address = job, true, second.Addr().String()
+	it.Must(c.prepare(t.Context(), func(wire.Job) {}))
+	configs := make(chan Config, 1)
+	go func() {
+		config, _ := Standby(t.Context(), g.out, job, g.Authority)
+		configs <- config
+	}()
+	call := it.Must(second.Accept()) // So it has read the second entry.
+	err := errors.Join(os.Remove(filepath.Join(g.out, joblog.CopyKey(job, 2))), os.Remove(filepath.Join(g.out, joblog.Key(job, 2))))
+	if err := errors.Join(err, second.Close(), call.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if config := it.Await(t, configs); config.Succeeds != 1 || config.Run == "first" {
+		t.Errorf("it follows entry %d, with the workers of run %q", config.Succeeds, config.Run)
+	}
+}
+
+func TestAStandbyTakesOverThoughACopyHasItsLeadersPort(t *testing.T) {
+	t.Parallel()
+	for _, isStopped := range []bool{false, true} {
+		g, port, original := newLiveJob(t), it.Must(net.Listen("tcp4", it.AnyPort)), t.TempDir()
+		c := &Coordinator{
+			Config:  Config{Settings: control.Settings{Out: original, Ranks: 2}, Command: "original", Coordinators: []string{port.Addr().String()}},
+			Address: port.Addr().String(), Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+		}
+		g.job = it.Must(c.prepare(t.Context(), func(wire.Job) {})).Job
+		if err := os.CopyFS(g.out, os.DirFS(original)); err != nil {
+			t.Fatal(err)
+		}
+		g.adjust = func(c *Coordinator) {
+			_ = c.Listener.Close()
+			if c.Listener, c.Config.Command = port, "copy"; isStopped {
+				c.Config.Stop, c.Config.Out = true, t.TempDir() // It cannot log that, and so stays to tell of it.
+			}
+		}
+		g.startCoordinator()
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+		defer cancel()
+		if _, err := Standby(ctx, original, 0, g.Authority); err != nil {
+			t.Errorf("stopped %t: %v", isStopped, err)
+		}
+	}
+}
+
+func TestACommandHearsThatItsStandbyLeadsAndHasSucceeded(t *testing.T) {
+	t.Parallel()
+	g, port := newLiveJob(t).startCoordinator(), it.Must(net.Listen("tcp4", it.AnyPort))
+	leads, reports := make(chan wire.Job, 1000), make(chan *report.Report, 1000)
+	standby := Coordinator{Authority: g.Authority, Listener: port}
+	defer standby.tell(t.Context(), ending{Command: "ours", Succeeded: &report.Report{RowsOut: 7}})()
+	defer WatchStandbys(t.Context(), g.Authority, "ours", []string{g.address, port.Addr().String()},
+		func(job wire.Job) { leads <- job }, func(r *report.Report) { reports <- r })()
+	if job, r := it.Await(t, leads), it.Await(t, reports); job != g.applicant().hello.Job || r.RowsOut != 7 {
+		t.Errorf("it has heard of job %v and %d rows", job, r.RowsOut)
+	}
+}
+
+func TestAnInterruptedCoordinatorCountsASaveThatIsOnItsWay(t *testing.T) {
+	s := newHarness(t, 1)
+	s.finish(1)
+	s.Planned(&joblog.Plan{})
+	var save Append
+	for _, a := range s.Actions {
+		if a, is := a.(Append); is {
+			save = a
+		}
+	}
+	s.fail(interruption)
+	for c := range s.conns {
+		s.Closed(c, true)
+	}
+	d := driver{machine: s.Machine, appending: true}
+	if d.ended, d.endedAt = true, time.Now().Add(time.Hour); s.Connected() != 0 || d.done() {
+		t.Error("it does not wait for the store")
+	}
+	if s.Appended(save.Entry); s.Report().RoundsSaved != 1 {
+		t.Error("the round is not counted")
+	}
+	if d.endedAt = time.Now().Add(-time.Minute); !d.done() {
+		t.Error("a silent store holds it up")
+	}
+}
+
+type slowPuts struct {
+	store.Store
+	stored bool
+}
+
+func (s *slowPuts) Put(ctx context.Context, _ string, _ ...[]byte) error {
+	time.Sleep(3 * reportTimeout)
+	s.stored = ctx.Err() == nil
+	return ctx.Err()
+}
+
+func TestASlowStoreStillGetsTheStopOfAJobWithStandbys(t *testing.T) {
+	c := &Coordinator{
+		Config: Config{Settings: control.Settings{Out: t.TempDir(), Ranks: 1}, Command: "with standbys"},
+		Plan:   func(context.Context, Config, Plan) (*joblog.Plan, error) { return &joblog.Plan{}, nil },
+	}
+	owner := it.Must(c.prepare(t.Context(), func(wire.Job) {})).Owner
+	puts := &slowPuts{Store: owner.Store}
+	owner.Store = puts
+	synctest.Test(t, func(t *testing.T) { c.tidy(t.Context(), owner, &report.Report{}, errors.New(interruption)) })
+	if !puts.stored {
+		t.Error("the report was given up")
+	}
+}
