@@ -59,3 +59,20 @@ func TestNothingIsChangedThroughALinkOutOfADirectory(t *testing.T) {
 		t.Errorf("the partition has %v, and the directory outside %v: %v", listed, left, err)
 	}
 }
+
+func TestASharedFolderKeepsItsNameInANewRelease(t *testing.T) {
+	top, _ := filepath.EvalSymlinks(t.TempDir())
+	for _, release := range []string{top + "/1", top + "/2"} {
+		err := errors.Join(os.MkdirAll(top+"/shared", 0o777), os.MkdirAll(release+"/own", 0o777), os.RemoveAll(top+"/current"),
+			os.Symlink("../shared", release+"/data"), os.Symlink("own", release+"/alias"), os.Symlink(release, top+"/current"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Chdir(top + "/current")
+		for given, from := range map[string]string{"data": top + "/current", "./data/new/*.parquet": top + "/current", "alias": release, "../shared": release} {
+			if got := store.AbsoluteGlob(given); got != filepath.Join(from, given) {
+				t.Errorf("%s is called %s", given, got)
+			}
+		}
+	}
+}
