@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/store"
@@ -336,4 +337,18 @@ func isHeld(ctx context.Context, s store.Store) (bool, error) {
 		return true, nil
 	}
 	return false, unlessNotFound(err)
+}
+
+// WasRefused reports whether jobs have claimed s, and every one is known to have been refused.
+func WasRefused(ctx context.Context, s store.Store) (bool, error) {
+	o, err := ReadOwner(ctx, s)
+	if err == nil {
+		if _, err = o.standing(ctx); errors.Is(err, store.ErrNotFound) {
+			return true, nil
+		}
+	}
+	if control.MayPass(err) {
+		return false, err
+	}
+	return false, nil
 }

@@ -1,10 +1,14 @@
 package endtoend
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lockstep"
+	"lockstep/locksteptest"
 )
 
 // output makes a job's output at a name in the left table, with the keys 0 to 49, and returns its files' names there.
@@ -218,4 +222,19 @@ func TestAPlainTableThatOnlyLooksLikeAnotherLayoutIsRead(t *testing.T) {
 	c.putText("notes.txt~", "An editor's.")
 	c.put(".a.parquet.Xb3f9Q", "i AS k") // rsync's
 	c.joins(c.at(""), c.read("hive_partitioning = false", names...))
+}
+
+func TestAJobThatWasRefusedDoesNotBlockTheTableAroundIt(t *testing.T) {
+	onBothStores(t, func(c tableTrial) {
+		c.put("first/in.parquet", "i AS k")
+		refuse := func(context.Context, *lockstep.Round) error { return lockstep.Refuse(os.ErrInvalid) }
+		result, err := locksteptest.Run(c.T, lockstep.Program{Name: "test", Step: refuse}, locksteptest.Options{Ranks: 1, Out: c.Left + "/second"}).Wait()
+		if logs, _ := filepath.Glob(c.Left + "/second/_lockstep/*/log"); result.Status != "refused" || len(logs) == 0 {
+			c.Fatal("it was not refused after its claim:", err)
+		}
+		c.joins(c.at(""), "FROM range(50) t(k)")
+		c.joins(c.at("*/*.parquet"), "FROM range(50) t(k)")
+		c.put("second/part-00000-0001-0-0123456789abcdef.parquet", "i + 50 AS k")
+		c.bothRefuse(c.at(""), "has not finished")
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/location"
 	"lockstep/store"
 )
 
@@ -169,11 +170,11 @@ func (c *commits) readSuccess(ctx context.Context, dir string, isRead bool) erro
 		if !isRead {
 			return nil
 		}
-		work, err := c.stores.list(ctx, dir+"/_lockstep", "")
+		begun, err := c.hasJob(ctx, dir)
 		if err != nil {
 			return fmt.Errorf("looking whether the job that wrote %s has finished: %w", dir, err)
 		}
-		if isJobs || len(work) > 0 {
+		if isJobs || begun {
 			return fmt.Errorf("%s is the output of a job that has not finished, or whose _SUCCESS is lost or cannot be read: run that job's command again %w", dir, ErrBrokenOutput)
 		}
 		return nil // Its files are copies.
@@ -214,6 +215,24 @@ func (c *commits) readSuccess(ctx context.Context, dir string, isRead bool) erro
 	}
 	c.locations.Store(dir, true)
 	return nil
+}
+
+// hasJob reports whether a job has begun in dir. One that was refused has not, though it may leave a claim and a log.
+func (c *commits) hasJob(ctx context.Context, dir string) (bool, error) {
+	if work, err := c.stores.list(ctx, dir+"/_lockstep", ""); len(work) == 0 || err != nil {
+		return false, err
+	}
+	for url := range c.found {
+		if its, _ := locationOf(url); its == dir {
+			return true, nil
+		}
+	}
+	s, err := store.Open(ctx, dir)
+	if err != nil {
+		return false, err
+	}
+	refused, err := location.WasRefused(ctx, s)
+	return !refused, err
 }
 
 // check refuses a Parquet file in a finished location that the job there did not commit. Nobody can say whether it is meant to count.

@@ -145,7 +145,7 @@ func (s *stores) checkLocationsAmong(ctx context.Context, listing []inputFile, g
 		seen[directory] = true
 		isReached := func(e successEntry) bool { return glob == "" || matches(glob, path.Join(below, e.Name)) }
 		listed, err := s.listedIn(ctx, directory)
-		if errors.Is(err, errUnfinished) && glob != "" && !mayReach(glob, below) {
+		if errors.Is(err, errUnfinished) && (glob != "" && !mayReach(glob, below) || s.onlyRefusedIn(ctx, directory)) {
 			continue
 		}
 		if slices.ContainsFunc(listed, isReached) {
@@ -156,6 +156,25 @@ func (s *stores) checkLocationsAmong(ctx context.Context, listing []inputFile, g
 		}
 	}
 	return nil
+}
+
+// onlyRefusedIn reports whether a location has no _SUCCESS, and each job with a log there has a report which says that it was refused.
+func (s *stores) onlyRefusedIn(ctx context.Context, directory string) bool {
+	there, err := s.list(ctx, directory)
+	for _, f := range there {
+		if jobsRecord.FindString(f.below) != f.below {
+			continue
+		}
+		job, _, isLog := strings.Cut(f.below, "/log/")
+		if !isLog {
+			return false
+		}
+		var report struct{ Status string }
+		if text, err := s.get(ctx, directory, job+"/report.json"); err != nil || json.Unmarshal(text, &report) != nil || report.Status != "refused" {
+			return false
+		}
+	}
+	return err == nil
 }
 
 // mayReach reports whether a glob could match a file that a job has yet to publish in a location, in partitions or not.
