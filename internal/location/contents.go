@@ -193,8 +193,10 @@ func (c *contents) keepManifest(ctx context.Context) error {
 	return c.store.Put(ctx, joblog.ManifestKey(c.success.Job), data)
 }
 
-// isWorkingFile matches what jobs keep beside their output, and the log of a job that checks it.
-var isWorkingFile = regexp.MustCompile(`^(?:` + joblog.WorkPrefix + `|` + checkFolder.String() + `)`).MatchString
+// isWorkingFile matches what jobs keep beside their output, the log of a job that checks it, and what doctor tries a store with.
+var isWorkingFile = regexp.MustCompile(`^(?:` + joblog.WorkPrefix + `|` + checkFolder.String() + `|` + doctorsFiles + `)`).MatchString
+
+const doctorsFiles = `_bench-collectives-[0-9a-f]{8}/|_parts-[A-Z2-7]{26}$`
 
 var checkFolder = regexp.MustCompile(`^_verify-[0-9a-f]{8}/`)
 

@@ -398,6 +398,8 @@ func TestWhatAKilledCheckLeavesDoesNotBlockTheLocation(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.finish("job", false)
 		_ = w.store.Put(w.Context(), "_verify-0123abcd/_lockstep/in-use")
+		_ = w.store.Put(w.Context(), "_bench-collectives-0123abcd/_lockstep/in-use")
+		_ = w.store.Put(w.Context(), "_parts-ABCDEFGHIJKLMNOPQRSTUVW234", []byte("parts"))
 		if found, err := location.Submit(w.Context(), w.store, submission("job", false)); err != nil || !found.Published {
 			w.violate("the same command does not find it finished: %v", err)
 		}

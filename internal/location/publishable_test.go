@@ -76,10 +76,18 @@ func TestStatusNamesAnotherNightsFileInABackup(t *testing.T) {
 	job := finishIn(t, s, "tuesday", true)
 	noError(t, os.WriteFile(s.URL("notes.txt"), nil, 0o644))
 	requireOutputOf(t, s, job)
-	noError(t, os.WriteFile(old[0], nil, 0o644))
-	status, err := location.ReadStatus(t.Context(), s)
-	if noError(t, err); status.Status != report.Failed || !strings.Contains(status.Reason, old[0]) {
-		t.Errorf("the job has %s: %s", status.Status, status.Reason)
+	for _, suffix := range []string{".parquet", ".txt", ".csv.gz", ""} {
+		name := strings.TrimSuffix(old[0], ".parquet") + suffix
+		noError(t, os.WriteFile(name, nil, 0o644))
+		status, err := location.ReadStatus(t.Context(), s)
+		if noError(t, err, os.Remove(name)); status.Status != report.Failed || !strings.Contains(status.Reason, name) {
+			t.Errorf("beside %s, the job has %s: %s", name, status.Status, status.Reason)
+		}
+	}
+	own, _ := filepath.Glob(s.URL("part-*"))
+	noError(t, os.WriteFile(own[0]+".md5", nil, 0o644))
+	if status, err := location.ReadStatus(t.Context(), s); err != nil || status.Status != report.Succeeded {
+		t.Errorf("with a checksum beside its file, the status is %+v: %v", status, err)
 	}
 }
 

@@ -149,7 +149,12 @@ func (c *contents) checkAlone() error {
 	published := fileSet{}
 	published.add(c.success)
 	for _, o := range c.objects {
-		if joblog.JobOf(o.Key) != 0 && couldBeData(o) && !published.names(o.Key) && strings.HasSuffix(o.Key, ".parquet") {
+		job := joblog.JobOf(o.Key)
+		if job == 0 || !couldBeData(o) || published.names(o.Key) {
+			continue
+		}
+		// A checksum or an index may be named after one of the output's own files.
+		if job != c.success.Job || strings.HasSuffix(o.Key, ".parquet") {
 			return unusable("the job had finished, but %s is not of its output, and adds rows to it: remove the files that _SUCCESS does not list", c.store.URL(o.Key))
 		}
 	}
