@@ -306,10 +306,10 @@ func readRange(ctx context.Context, via ShuffleStore, pointer []byte) ([]byte, e
 	le := binary.LittleEndian
 	key, data := string(pointer[pointerSize:]), make([]byte, rangeSize(pointer))
 	// Only its writer can make an object again, so a loss is a Failure, which redoes the round.
-	switch err := via.Store.ReadAt(ctx, store.Object{Key: key}, data, int64(le.Uint64(pointer))); {
+	switch err := store.ReadOwn(ctx, via.Store, key, data, int64(le.Uint64(pointer))); {
 	case errors.Is(err, store.ErrNotFound):
 		return nil, &Failure{Lost: key, Reason: via.Store.URL(key) + " is gone"}
-	case errors.Is(err, store.ErrShort), err == nil && Sum(data) != le.Uint64(pointer[16:]):
+	case errors.Is(err, store.ErrShort), errors.Is(err, store.ErrUnreadable), err == nil && Sum(data) != le.Uint64(pointer[16:]):
 		return nil, &Failure{Lost: key, Reason: via.Store.URL(key) + " is corrupt"}
 	case err != nil:
 		return nil, fmt.Errorf("exchanging through the store: %w", err)

@@ -197,3 +197,19 @@ func TestAnErrorThatWrapsEOFIsNotTheLastBatch(t *testing.T) {
 		t.Errorf("a collective that was cut short returned %v", got)
 	}
 }
+
+// holdingBack is a store that tells damage from an outage only if it is asked to, as MinIO does.
+type holdingBack struct{ store.Store }
+
+func (holdingBack) URL(key string) string { return key }
+
+func (holdingBack) ReadAt(context.Context, store.Object, []byte, int64) error { return store.ErrSilent }
+
+func (holdingBack) ReadOwn(context.Context, string, []byte, int64) error { return store.ErrUnreadable }
+
+func TestAnObjectThatTheStoreCannotReadIsLost(t *testing.T) {
+	_, err := readRange(t.Context(), ShuffleStore{Store: holdingBack{}}, append(make([]byte, pointerSize), "key"...))
+	if f, ok := errors.AsType[*Failure](err); !ok || f.Lost != "key" {
+		t.Errorf("it ends with %v", err)
+	}
+}
