@@ -25,28 +25,50 @@ func (b *bucket) Get(ctx context.Context, key string) (data []byte, err error) {
 func (b *bucket) get(ctx context.Context, key string) ([]byte, error) {
 	var isInDoubt atomic.Bool // some try has had another answer than that the object is damaged
 	data, err := ask(ctx, b, key, call[[]byte]{kind: b.client.reading, try: func(ctx context.Context, w *watch) ([]byte, error) {
-		out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.object(key)})
+		data, err := b.tryGet(ctx, key, w)
 		if !isInDoubt.Load() && !b.isHeldBack(ctx, key, err) && !errors.Is(context.Cause(ctx), errLost) {
 			isInDoubt.Store(true)
 		}
-		if err != nil {
-			return nil, err
-		}
-		defer out.Body.Close()
-		if !isObject(out) {
-			return nil, errNoAnswer
-		}
-		if out.ContentLength == nil {
-			return b.readUnsized(ctx, key, watchedReader{w, out.Body})
-		}
-		data := make([]byte, *out.ContentLength)
-		_, err = io.ReadFull(watchedReader{w, out.Body}, data)
 		return data, err
 	}})
 	if errors.Is(err, errNoSoundCopy) && !isInDoubt.Load() {
 		err = fmt.Errorf("%w: %w", err, ErrHeldBack)
 	}
 	return data, err
+}
+
+func (b *bucket) tryGet(ctx context.Context, key string, w *watch) ([]byte, error) {
+	out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.object(key)})
+	if err != nil {
+		return nil, err
+	}
+	defer out.Body.Close()
+	if !isObject(out) {
+		return nil, errNoAnswer
+	}
+	if out.ContentLength == nil {
+		return b.readUnsized(ctx, key, watchedReader{w, out.Body})
+	}
+	data := make([]byte, *out.ContentLength)
+	n, err := io.ReadFull(watchedReader{w, out.Body}, data)
+	// MinIO breaks a reply off at a damaged block. So might a faulty link, but that cannot tell one reply of a byte from another.
+	if end := int64(n); n > 0 && isCutOff(err) && !b.isAmazons && isCutOff(b.tryByte(ctx, key, end)) && b.tryByte(ctx, key, end-1) == nil {
+		return nil, fmt.Errorf("%w beyond its first %d bytes", errNoSoundCopy, n)
+	}
+	return data, err
+}
+
+func isCutOff(err error) bool { return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) }
+
+// tryByte reads one byte of an object. Its error is errNoAnswer unless the store has begun to reply with that.
+func (b *bucket) tryByte(ctx context.Context, key string, offset int64) error {
+	out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.object(key), Range: byteRange(offset, 1)})
+	if err != nil {
+		return errNoAnswer
+	}
+	defer out.Body.Close()
+	_, err = io.ReadFull(out.Body, make([]byte, 1))
+	return err
 }
 
 // isHeldBack reports whether a request for a whole object has failed because MinIO finds its data

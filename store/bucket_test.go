@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -442,6 +443,32 @@ func TestAWholeObjectIsHeldBackOnlyIfEveryTrySaysSoAndFindsItsHeaders(t *testing
 			began = time.Now()
 			if err := b.Create(t.Context(), "k", nil); err == nil || errors.Is(err, ErrExists) != test.heldBack {
 				t.Errorf("when %s, creating it again ends with %v", name, err)
+			}
+		})
+	}
+}
+
+// MinIO checks a large object a block at a time, and breaks its reply off at one that is damaged.
+func TestAWholeObjectThatBreaksOffIsHeldBackOnlyIfThatVeryByteIsWithheld(t *testing.T) {
+	for name, test := range map[string]struct {
+		sent     []string // the single bytes that arrive
+		heldBack bool
+	}{
+		"its data is damaged":        {[]string{"bytes=3-3"}, true},
+		"a link cuts long replies":   {[]string{"bytes=3-3", "bytes=4-4"}, false},
+		"a link cuts all, by a half": {nil, false},
+	} {
+		scripted(t, func(r *http.Request) (*http.Response, error) {
+			switch wanted := r.Header.Get("Range"); {
+			case wanted == "":
+				return replyOf(200, "half", "ETag", "v", "Content-Length", "8")
+			case slices.Contains(test.sent, wanted):
+				return replyOf(206, "f", "ETag", "v", "Content-Length", "1")
+			}
+			return replyOf(206, "", "ETag", "v", "Content-Length", "1")
+		}, func(t *testing.T, b *bucket) {
+			if _, err := b.Get(t.Context(), "k"); err == nil || errors.Is(err, ErrHeldBack) != test.heldBack {
+				t.Errorf("when %s, it ends with %v", name, err)
 			}
 		})
 	}

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 )
 
 // These tests show known issues. Each is expected to fail.
@@ -32,19 +34,34 @@ func TestGapAnUploadDoesNotSurviveFourDeathsOfItsServer(t *testing.T) {
 	})
 }
 
-// MinIO answers for damaged headers as it does when its disks are down, and breaks off a reply in which it meets damage.
-func TestGapDamageToARecordsHeadersOrLateInItsDataLooksLikeAnOutage(t *testing.T) {
-	for name, answer := range map[string]func(*http.Request) (*http.Response, error){
-		"headers": func(*http.Request) (*http.Response, error) { return errorOf(503, "SlowDownRead") },
-		"late": func(*http.Request) (*http.Response, error) {
-			return replyOf(200, "half", "ETag", "v", "Content-Length", "8")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			scripted(t, answer, func(t *testing.T, b *bucket) {
-				_, err := b.Get(t.Context(), "_SUCCESS")
-				expectGap(t, err != nil && !isLoss(err) && !errors.Is(err, ErrHeldBack), err)
-			})
-		})
-	}
+// MinIO answers 500 to every request for an object whose headers are damaged, even one to replace or remove it.
+func TestGapDamageToARecordsHeadersLooksLikeAnOutage(t *testing.T) {
+	scripted(t, func(*http.Request) (*http.Response, error) { return errorOf(500, "InternalError") }, func(t *testing.T, b *bucket) {
+		_, err := b.Get(t.Context(), "_SUCCESS")
+		expectGap(t, err != nil && !isLoss(err) && !errors.Is(err, ErrHeldBack), err)
+	})
+}
+
+func TestGapMinutesOfStatus500ForOneFileAreTakenForDamage(t *testing.T) {
+	var ends time.Time
+	scripted(t, readsOf(func(isOther bool) (*http.Response, error) {
+		if isOther || time.Now().After(ends) {
+			return rowsRead()
+		}
+		return errorOf(500, "InternalError")
+	}), func(t *testing.T, b *bucket) {
+		ends = time.Now().Add(5 * time.Minute)
+		err := b.Publish(WithPatience(t.Context(), 20*time.Minute), stagedRows)
+		expectGap(t, errors.Is(err, ErrUnreadable), err)
+	})
+}
+
+// A container's or a cluster's DNS says the same of a server that is only down.
+func TestGapAMisspeltEndpointLooksLikeAnOutage(t *testing.T) {
+	scripted(t, func(*http.Request) (*http.Response, error) {
+		return nil, &net.OpError{Op: "dial", Err: &net.DNSError{Err: "no such host", Name: "mnio", IsNotFound: true}}
+	}, func(t *testing.T, b *bucket) {
+		_, err := b.List(t.Context(), "")
+		expectGap(t, isUnanswered(err), err)
+	})
 }

@@ -15,3 +15,5 @@ A second review found that this last request waited an outage out, so one of 500
 **Cost.** Two minutes before the file is made again, and three on MinIO. A server that answers 500 to one file for that long, and serves new objects meanwhile, also has it made again if its disk was only down: nothing tells the two apart.
 
 **Tries that failed.** A smaller read is no use, since MinIO sends the status of a ranged read before it looks at the data. It refuses to copy into an upload that asks for checksums, as all our others do.
+
+**An outage of one file.** We looked again, on paper, for a way to spare the rounds. The server's answers are the same in both cases until the outage ends, so only a longer wait could tell them apart. Waiting out `--round-timeout` would fail every job whose file is really damaged, where doing the rounds again costs only time. So it stays. `TestGapMinutesOfStatus500ForOneFileAreTakenForDamage` in `store` shows it.

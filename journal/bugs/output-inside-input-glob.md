@@ -17,3 +17,5 @@
 - A loop of links with long names ends in a path that is too long, and not in too many links, so it was followed every way. The look for links now stops at any error at which the search does: `TestALoopOfLinksWithLongNamesIsNotFollowedEveryWay`.
 
 **Tries that failed.** Trying the glob on made-up names alone, of ten ranks and ten rounds. That missed later ones, and refused `*/*abc*.parquet` for the made-up id. Refusing every glob that could match some name would refuse exact jobs.
+
+**The random id.** `*2024*` matches about one id in 5,000. Two fixes were tried on paper. Ids whose letters and digits alternate escape that glob, but lose 17 bits of what fences a job, and match `*a1*` more often. Drawing ids until one passes needs the inputs' globs where the claim is written, which knows a program's arguments only as bytes: a new hook in `Program`, for a job that fails safely. `TestGapAGlobThatMatchesOnlySomeIdsFailsAJobAfterItsWork` in `internal/data/table` shows it.

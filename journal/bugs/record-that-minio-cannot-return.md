@@ -10,6 +10,8 @@
 
 **Cost.** Every read of the damaged object takes a minute, and a command may read it several times.
 
-**Open.** Damage that MinIO meets only after it has begun its reply, as it may in a large object, still looks like a faulty link, and damage to the headers like an outage. The command then fails, and names the object. `TestGapDamageToARecordsHeadersOrLateInItsDataLooksLikeAnOutage` in `store` shows both, with a scripted store.
+**Second fix.** MinIO checks an object a mebibyte at a time, so damage later in a large record broke the reply off, as a faulty link would. On MinIO itself, a request for the last byte that had arrived got that byte, and one for the next got a status of 206 and nothing else. No link tells those two replies apart. So each try that breaks off asks for both, and the object is damaged if every try in the minute ends that way. `TestAWholeObjectThatBreaksOffIsHeldBackOnlyIfThatVeryByteIsWithheld` in `store` shows it.
+
+**What no client can mend.** With a bit flipped in the metadata of `xl.meta`, MinIO on one disk left the object out of listings, and answered 500 to GET, HEAD, PUT and DELETE alike. So `--overwrite` could not publish a `_SUCCESS` there, even if it knew of the damage. An empty `xl.meta` counts as no object, and is harmless. `TestGapDamageToARecordsHeadersLooksLikeAnOutage` in `store` shows it. Its first form had guessed that MinIO answers 503.
 
 **Tries that failed.** The [copy that shows a damaged file](file-that-the-store-cannot-return.md) is no use here. It is a write, and these objects are also read by `status` and `--dry-run`, which write nothing.

@@ -11,3 +11,5 @@
 **Cost.** A misspelt endpoint or host, and credentials that are missing on a machine without a metadata service, look like an outage, so they have status 1 and a schedule tries them again.
 
 **Review.** Python still raised `Refused` for a Delta table whose store answered 500, 502, 503, 504 or 429: deltalake puts a new line and a coloured arrow in place of the colon that the pattern looked for. It did so too for any outage under a pyarrow dataset, and for a 408. These raise `Failed` now, and python/tests/test_outage.py asks the libraries themselves, against a server that gives such answers.
+
+**A misspelt endpoint.** We weighed a refusal if DNS says that the host does not exist. The DNS of Docker, and that of Kubernetes for a headless service, say just that of a server that is down. And a wrong port refuses connections as a stopped server does. Such a refusal would bring this bug back, so it was not built. `TestGapAMisspeltEndpointLooksLikeAnOutage` in `store` shows what is left.
