@@ -29,7 +29,7 @@ What is done to a job ends it only at the deadline. What its steps do is counted
 | Calls never end | Finding damage on MinIO and SeaweedFS depends on seeing a call fail. A wrong endpoint would take 20 minutes |
 | **Calls take their patience from the context** | Chosen. The three operations that look for damage keep the minute inside, and are repeated as a whole. Patience begins with the store's first answer |
 
-Only the last was built. A full disk counts as a denial, since it does not pass by itself.
+Only the last was built. A full disk counts as a denial, since it does not pass by itself. It [now gets a minute](bugs/moment-of-a-full-disk-fails-the-job.md) in a directory too.
 
 The minute had a second use: it got rid of a process whose own way to the store was gone. From inside, that looks like an outage. So the coordinator compares, as it reads the log once a second anyway.
 A worker that reaches no server during 60 answered reads is replaced. For the other direction we first meant to keep the old resignation after a silent minute. But the successor cannot take over in an outage, so all

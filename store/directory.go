@@ -216,7 +216,7 @@ func (d directory) write(ctx context.Context, key string, parts [][]byte, place 
 		return errThroughLink(name, d.URL(link))
 	}
 	temp := filepath.Join(filepath.Dir(name), tempPrefix+rand.Text())
-	return d.client.withFile(ctx, &d.client.writes, func() error {
+	return d.client.whenRoom(ctx, func() error {
 		err := createEmpty(temp)
 		if err == nil {
 			err = d.writeSynced(temp, 0, parts)

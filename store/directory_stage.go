@@ -41,14 +41,14 @@ func stagedKey(name string) string {
 
 func (d directory) Stage(ctx context.Context, key string) (Upload, error) {
 	name := d.URL(path.Join(stagedDir, stagedName(key)))
-	err := d.client.withFile(ctx, &d.client.writes, func() error {
+	err := d.client.whenRoom(ctx, func() error {
 		// A name that the file system cannot hold would fail only in Publish, when it is too late to choose another.
 		for part := range strings.SplitSeq(key, "/") {
 			if _, err := os.Lstat(d.URL(part)); errors.Is(err, syscall.ENAMETOOLONG) || errors.Is(err, syscall.EINVAL) {
 				return err
 			}
 		}
-		if err := createEmpty(name); err != nil {
+		if err := createEmpty(name); err != nil && !errors.Is(err, fs.ErrExist) { // An earlier try may have made it.
 			return err
 		}
 		return d.syncNames(name)
@@ -61,7 +61,7 @@ func (d directory) Stage(ctx context.Context, key string) (Upload, error) {
 
 func (f stagedFile) write(ctx context.Context, p part) error {
 	d := f.directory
-	return d.client.withFile(ctx, &d.client.writes, func() error {
+	return d.client.whenRoom(ctx, func() error {
 		err := d.writeSynced(f.name, p.offset, p.data)
 		if missing(err) {
 			return fmt.Errorf("writing %s: %w", f.name, errStagedGone)
@@ -83,7 +83,7 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 	if link := d.linkAbove(s.Key); link != "" {
 		return errThroughLink(name, d.URL(link))
 	}
-	err := d.client.withFile(ctx, &d.client.writes, func() error {
+	err := d.client.whenRoom(ctx, func() error {
 		err := d.checkFile(ctx, waitsAt(s), s, ErrDamaged)
 		if err == nil {
 			err = os.MkdirAll(filepath.Dir(name), 0o777)

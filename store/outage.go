@@ -1,12 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"lockstep/internal/watchdog"
 )
 
 // A call fails after a minute, unless its context gives it more patience. A job does that, so as to wait an outage out.
@@ -18,6 +21,7 @@ type patienceKey struct{}
 
 // WithPatience returns a context in which calls to S3 go on trying for so long, if that is more than a minute. That does
 // not hold for a full disk, nor before S3 has first answered the Client: a wrong endpoint looks like an outage.
+// In such a context, writes to a directory on a full disk go on trying for a minute.
 func WithPatience(ctx context.Context, patience time.Duration) context.Context {
 	return context.WithValue(ctx, patienceKey{}, patience)
 }
@@ -116,6 +120,24 @@ func (c *Client) diagnosing(ctx context.Context, operation func(context.Context)
 	for began := time.Now(); ; {
 		err := operation(WithPatience(ctx, 0))
 		if !isUnanswered(err) || errors.Is(err, ErrHeldBack) || time.Since(began) >= c.patience(ctx, err) || sleep(ctx, firstPause) != nil {
+			return err
+		}
+	}
+}
+
+// whenRoom is withFile for a write that can be repeated. A patient caller waits a minute for room, as it does on S3.
+func (c *Client) whenRoom(ctx context.Context, write func() error) error {
+	_, isPatient := ctx.Value(patienceKey{}).(time.Duration)
+	var since time.Time
+	defer c.contact.failing.Delete(&since)
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		err := c.withFile(ctx, &c.writes, write)
+		isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+		if since = cmp.Or(since, time.Now()); !isFull || !isPatient || time.Since(since) > retryTimeout {
+			return err
+		}
+		c.contact.failing.Store(&since, failure{since, serverError{err}})
+		if watchdog.Explain(ctx, err); sleep(ctx, pause) != nil {
 			return err
 		}
 	}

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAJobWaitsAMinuteForRoomInADirectory(t *testing.T) {
+	for fullFor, want := range map[time.Duration]error{retryTimeout / 2: nil, 2 * retryTimeout: syscall.ENOSPC} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, d := WithPatience(t.Context(), jobsPatience), directory{client: NewClient(Limits{}), root: t.TempDir()}
+			u, err := d.Stage(ctx, "k")
+			if err != nil {
+				t.Fatal(err)
+			}
+			name := u.(*upload).sink.(stagedFile).name
+			if err := errors.Join(os.Rename(name, name+".aside"), os.Symlink("/dev/full", name)); err != nil {
+				t.Fatal(err)
+			}
+			defer time.AfterFunc(fullFor, func() {
+				if c := d.client.Contact(); c.Failure == "" || c.Unreached {
+					t.Errorf("meanwhile it tells %+v", c)
+				}
+				os.Rename(name+".aside", name)
+			}).Stop()
+			u.Write([]byte("rows"))
+			staged, err := u.Finish()
+			if err == nil {
+				err = d.Publish(ctx, staged)
+			}
+			if !errors.Is(err, want) || d.client.Contact().Failure != "" {
+				t.Errorf("full for %v: it ends with %v, and tells %+v", fullFor, err, d.client.Contact())
+			}
+		})
+	}
+}
