@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/platform/launch"
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
 
@@ -24,6 +25,7 @@ type strikes struct {
 	// carried is what the work had before this round, and most the highest count that any rank has reached.
 	carried, most int
 	all           int // in this round
+	losses        int // those of them that came of a lost upload
 }
 
 // add returns how often in a row a rank's work has now failed.
@@ -76,12 +78,15 @@ func (m *Machine) lostWorkers() string {
 	return ""
 }
 
-// onError replaces a worker that has failed. If most ranks fail, once is enough.
-func (m *Machine) onError(r wire.Rank, reason string) {
-	if m.errors.add(r) >= maxStrikes || m.errors.all >= max(maxStrikes, len(m.ranks)/2+1) {
-		m.fail(fmt.Sprintf("workers failed %d times %s: %s", m.errors.carried+m.errors.all, m.roundsOf(&m.errors), reason))
+// onError replaces a worker that has failed. If most ranks fail, once is enough, but the store may well lose all their uploads together.
+func (m *Machine) onError(r wire.Rank, f *control.Failure) {
+	if f.Lost != "" {
+		m.errors.losses++
 	}
-	m.evict(r, "it failed: "+reason)
+	if m.errors.add(r) >= maxStrikes || m.errors.all-m.errors.losses >= max(maxStrikes, len(m.ranks)/2+1) {
+		m.fail(fmt.Sprintf("workers failed %d times %s: %s", m.errors.carried+m.errors.all, m.roundsOf(&m.errors), f.Reason))
+	}
+	m.evict(r, "it failed: "+f.Reason)
 }
 
 // Crashed handles the answer to an AskCrash, which is empty unless the worker was at fault or never came.

@@ -123,3 +123,16 @@ func TestRoundsThatOnlyLeaveTheWorkOfTheDeadDoNotPutTheTimeoutOff(t *testing.T) 
 		}
 	}
 }
+
+func TestRanksThatAllLoseTheirUploadsEachGetTheirTries(t *testing.T) {
+	s := newHarness(t, 4)
+	for try := 1; try <= maxStrikes; try++ {
+		for r := range wire.Rank(4) {
+			s.Message(s.ranks[r].conn, control.Up{Failure: &control.Failure{Recovery: control.Replace, Lost: "file"}})
+			s.arrive(Conn(10*try)+Conn(r), r)
+		}
+		if (s.phase == over) != (try == maxStrikes) {
+			t.Fatalf("after %d tries it ends with %q", try, s.ending())
+		}
+	}
+}

@@ -81,7 +81,7 @@ func (m *Machine) replaceCutOff() {
 		switch s := &m.ranks[r]; {
 		case s.cutOffFor < cutOffPolls || m.phase == over:
 		case !m.store.workersReach:
-			m.onError(r, "no worker has reached the store, though the coordinator does: check their endpoint and their network: "+s.heartbeat.Store.Failure)
+			m.onError(r, &control.Failure{Reason: "no worker has reached the store, though the coordinator does: check their endpoint and their network: " + s.heartbeat.Store.Failure})
 		case len(cutOff) <= max(len(m.ranks)/2, 1): // If most are, so would their successors be.
 			m.evict(r, "it does not reach the store, though others do: "+s.heartbeat.Store.Failure)
 		}
