@@ -6,8 +6,18 @@
 
 **How it showed.** One of 144 ranks held round 1 up, in some runs. The grid does the whole job in 6 to 13 s.
 
-**Cause.** It is inferred from the code, and not shown. Keep-alives cover only a rank's neighbours, so shortcuts die unseen, and calls go into each until it is found dead.
+**Cause.** There were two, which a print of every link's end showed.
+A worker chose its keep-alive interval by all its links, shortcuts included. So the grid's own links were probed every 4 to 8 s in place of every second, and were dropped again and again.
+And the sample is a chain of calls. Each request and each reply in it went into a dead shortcut, and waited nearly 3 s for that to be found dead.
 
-**Open.** No fix has been tried yet.
+**Fix.** The grid's links are kept alive as they are without shortcuts, which keep their longer interval. A shortcut that has been silent for a second gets a suspect link's timeout, 0.4 s, since the grid takes its frames at once.
+With the first alone, no link of the grid died, but half of the runs took 17 s in place of 7.
+With both, ten runs at a load of 160 to 220 on 32 cores took 6 to 7 s six times and 14 to 19 s three times, and the first missed the review's timeout of 15 s. We have no run of the grid at that load.
+The review's script, with its controls, then held twice, which is eight runs. Before, it had failed in each of three tries.
 
-**Test.** [Its script](../../test/known/testdata/slow/hybrid-stalls-on-dropped-shortcuts.py) is expected to fail. `make known` runs it.
+**Tries that failed.** We first believed the review's guess, and had pings and reviews cover the shortcuts too. The job still failed, as the grid's links still died.
+Then a shortcut that died had all the others tested. All 16,000 ends were closed within seconds, each with its reports of loss, and three runs of ten failed, though the load was higher too.
+
+**Cost.** A hybrid worker sends up to twice as many keep-alives. Congestion can cost a shortcut sooner, whose calls then cross two links.
+
+**Tests.** `TestShortcutsDoNotChangeHowTheGridsLinksAreKeptAlive` in `internal/net/mesh`, and `TestAnOptionalLinkThatWasIdleIsGivenUpSoon` in `internal/net/heal`.

@@ -5,8 +5,10 @@ With seven, two were replaced for "too many open files". With eight the job fail
 
 **Cause.** A worker keeps a connection to every rendezvous, and the budget counts one. It does not count Python, which takes nine descriptors to start. A standby takes none for longer than the search for a coordinator.
 
-**Open.** It takes `--topology full` or `--require-direct`, since the default is the grid from 500 ranks. To count Python and every rendezvous would refuse jobs that run today, and to start Python with fewer descriptors would only move the limit. We have tried neither.
+**Fix.** A full mesh uses only the first rendezvous that it has descriptors for: three at 1,000 ranks, and one more for each rank fewer.
+To count them and refuse would have refused jobs that run today, and to start Python with fewer descriptors would only move the limit.
+The job above, with nine rendezvous, then succeeded in three runs of three. It was not run at 1,000 ranks.
 
-**Test.** `many-rendezvous-leave-python-no-descriptors.py` in `test/known`. It holds the death back for 3 s: a worker dials all but the first rendezvous a second late, and a job that had ended by then showed nothing.
+**Test.** `TestOnlyTheLargestFullMeshesDoWithoutSomeRendezvous` in `internal/net/mesh`.
 
-**Cost.** None.
+**Cost.** Such a job waits while its first three rendezvous are all down, even if a fourth is up.

@@ -24,6 +24,9 @@ func ForLinks(limit int) int { return limit - fixed - leastForStore }
 // ForStore returns how many connections or files so many links leave a worker's store.
 func ForStore(links int) int { return PerWorker - fixed - links }
 
+// ForRendezvous returns to how many rendezvous a worker with so many links may stay connected, and still start a Python process.
+func ForRendezvous(links int) int { return max(ForStore(links)-leastForStore, 1) }
+
 // ForShortcuts returns how many links a worker may add to those of its neighbours on the grid.
 // It leaves the store all that it wants, and the mesh enough to reach relays and to guess ports.
 func ForShortcuts(neighbours int) int {

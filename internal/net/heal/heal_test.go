@@ -218,3 +218,18 @@ func TestEightLuckySecondsDoNotMakeALossyLinkSeemSound(t *testing.T) {
 		t.Errorf("the loss is %v", loss)
 	}
 }
+
+func TestAnOptionalLinkThatWasIdleIsGivenUpSoon(t *testing.T) {
+	for _, c := range []struct {
+		optional bool
+		idle     time.Duration
+		want     Verdict
+	}{{true, 2 * time.Second, Stalled}, {true, 0, Waiting}, {false, 2 * time.Second, Waiting}} {
+		d, l, s := new(StallDetector), new(Link), Sample{Unacknowledged: true, Retransmitting: true, Silence: c.idle, Optional: c.optional}
+		d.Check(l, History{}, s, 0)
+		s.Silence += suspectTimeout
+		if got := d.Check(l, History{}, s, suspectTimeout); got != c.want {
+			t.Errorf("%+v: the verdict is %v", c, got)
+		}
+	}
+}

@@ -36,7 +36,12 @@ type KeepAlive struct {
 
 // NewKeepAlive returns the policy for a worker with that many links.
 func NewKeepAlive(links int) *KeepAlive {
-	return &KeepAlive{links: links, interval: max(minInterval, time.Duration(links)*time.Second/probeRate), reviewAt: Never}
+	return &KeepAlive{links: links, interval: Affordable(links), reviewAt: Never}
+}
+
+// Affordable returns the interval that so many links start with.
+func Affordable(links int) time.Duration {
+	return max(minInterval, time.Duration(links)*time.Second/probeRate)
 }
 
 // Interval returns the current interval.

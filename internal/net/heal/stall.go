@@ -19,6 +19,7 @@ type Sample struct {
 	Retransmitting bool          // and the kernel has had to send it again
 	Silence        time.Duration // since the last acknowledgement
 	Idle           bool          // what is unacknowledged is only a ping of an idle link
+	Optional       bool          // its frames have another way, which closing it gives them
 }
 
 // Verdict is what a Sample shows.
@@ -68,6 +69,8 @@ func (d *StallDetector) Check(l *Link, peer History, s Sample, now time.Duration
 		d.worstSilence, d.worstAt = l.silence, now
 	}
 	l.silence = silence
+	// Such a link is not kept alive with care, and each step of a chain of calls would wait for one in turn.
+	l.Suspect = l.Suspect || s.Optional && s.Silence > minInterval
 
 	switch {
 	case !s.Unacknowledged:

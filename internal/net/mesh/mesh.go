@@ -41,6 +41,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/net/descriptors"
 	"lockstep/internal/net/rendezvous"
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/identity"
@@ -65,6 +66,14 @@ type Config struct {
 	Lost func(wire.Rank)
 	// Met is told of each worker in the rendezvous's roster. It must not block.
 	Met func(wire.Peer)
+}
+
+// affordableRendezvous returns those that a full mesh leaves descriptors for. They are the first, since workers meet only at one that both use.
+func (c Config) affordableRendezvous() []string {
+	if c.Grid && !c.RequireDirect {
+		return c.Rendezvous
+	}
+	return c.Rendezvous[:min(len(c.Rendezvous), descriptors.ForRendezvous(c.Ranks-1))]
 }
 
 // ErrSuperseded ends the mesh of an incarnation that has been replaced.
@@ -93,7 +102,7 @@ func Start(ctx context.Context, config Config) (*Mesh, error) {
 	if len(config.Rendezvous) == 0 {
 		return nil, errors.New("the job has no rendezvous")
 	}
-	client := &rendezvous.Client{Credential: config.Credential, Servers: config.Rendezvous}
+	client := &rendezvous.Client{Credential: config.Credential, Servers: config.affordableRendezvous()}
 	loop, err := newLoop(config, client)
 	if err != nil {
 		return nil, err

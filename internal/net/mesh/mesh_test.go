@@ -153,3 +153,15 @@ func BenchmarkLink(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyTheLargestFullMeshesDoWithoutSomeRendezvous(t *testing.T) {
+	for _, c := range []struct {
+		Config
+		want int
+	}{{Config{Ranks: 1000}, 3}, {Config{Ranks: 990}, 9}, {Config{Ranks: 4000, Grid: true}, 9}} {
+		c.Rendezvous = make([]string, 9)
+		if got := len(c.affordableRendezvous()); got != c.want {
+			t.Errorf("%d ranks use %d of nine", c.Ranks, got)
+		}
+	}
+}

@@ -42,7 +42,7 @@ type linkHealth struct {
 func newMonitor(c *clock, r *roster, routes *routeTable, links *transport) *monitor {
 	m := &monitor{
 		clock: c, roster: r, routes: routes, links: links,
-		keepAlive: heal.NewKeepAlive(len(r.all)), histories: make([]heal.History, len(r.all)),
+		keepAlive: heal.NewKeepAlive(len(r.neighbours)), histories: make([]heal.History, len(r.all)),
 	}
 	m.checkTimer, m.reviewTimer, m.pingTimer = newTimer(m.check), newTimer(m.reviewKeepAlive), newTimer(m.ping)
 	m.stuck.Store(new([]wire.Peer))
@@ -52,6 +52,9 @@ func newMonitor(c *clock, r *roster, routes *routeTable, links *transport) *moni
 // startKeepAlive has the kernel probe l, out of step with the other links.
 func (m *monitor) startKeepAlive(l *link) {
 	half := m.keepAlive.Interval() / 2
+	if l.peer != nil && l.peer.isShortcut() { // They are many, and must not make the probes of the links that are needed rarer.
+		half = heal.Affordable(len(m.roster.all)) / 2
+	}
 	l.socket.KeepAlive(half + rand.N(half))
 }
 
@@ -107,6 +110,7 @@ func (m *monitor) check() {
 		info := l.info(m.now)
 		info.Owed = info.Owed && !l.onlyProbed // Or probes would keep up the suspicion that they are to settle.
 		sample := heal.Sample{Unacknowledged: info.Waiting, Retransmitting: info.TimedOut, Silence: info.Silent, Idle: l.onlyProbed}
+		sample.Optional = l.peer != nil && l.peer.isShortcut() && l.state == established
 		// A relay is always to be heard from, and it alone would know of bytes that are stuck on their way here.
 		awaited := l.isToRelay() && l.state == established
 		if l.health.delivery.Check(info.Owed, info.Acked, m.now) || awaited && info.SinceData > 2*relay.Heartbeat {

@@ -51,6 +51,7 @@ func (n *node) onShortcut(p *peer, l *link) {
 	n.dialer.succeeded(p, l)
 	n.routes.setDirect(p, l)
 	l.peer = p
+	n.monitor.startKeepAlive(l)
 	n.links.establish(l)
 }
 

@@ -64,3 +64,14 @@ func TestBothEndsChooseTheSameShortcutsAndLeaveDescriptorsForTheStore(t *testing
 		}
 	}
 }
+
+func TestShortcutsDoNotChangeHowTheGridsLinksAreKeptAlive(t *testing.T) {
+	for _, ranks := range []int{144, 1000} {
+		r := newRoster(&identity.Credential{}, route.NewTopology(ranks, true))
+		grid := newMonitor(nil, r, nil, nil).keepAlive
+		r.addShortcuts(descriptors.ForShortcuts(2 * int(r.Columns)))
+		if hybrid := newMonitor(nil, r, nil, nil).keepAlive; *hybrid != *grid {
+			t.Errorf("on %d ranks it is %+v, and on the grid %+v", ranks, *hybrid, *grid)
+		}
+	}
+}
