@@ -100,3 +100,10 @@ but its only request then is a poll that ends after one. It now goes by the poll
 
 **Why the worker with a hundredth of a core was taken for frozen.** The test's program drew its 8 MB in one call, during which the process sent nothing for over 3 s. Probably the collector waits for that call with all else stopped.
 That happened in 7 of 10 runs, and in none of 20 that drew the same bytes 4 KiB at a time. The verdict was right, so the program was changed.
+
+## A last resort that was not built
+
+For a slow majority, and for lossy workers that nothing singles out, we weighed replacing every unfinished worker once, at half of the round's timeout.
+A healthy round of 11 minutes would then be begun again after 10, and fail at 20. Nothing tells it from those jobs, which is their very trouble.
+And by default it would gain little: a life is shorter than the timeout, so all workers are replaced and the round is made smaller before the job can fail.
+A lookup with three of four links slowed from 6 Mbit/s to 0.5 was exact after 147 s, in one run with the default timeout.

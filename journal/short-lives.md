@@ -127,3 +127,8 @@ I had also suspected that leftover rounds mislead the pace, and saw no sign of i
 
 Nothing was changed, and neither remedy has been tried. A rank could count as present while its dismissed worker leaves, but a frozen one would then hold the round up until it is evicted, so that needs the fault tests.
 And `leavingLimits` prices a leftover round by the model alone, which may say half a second, though here it costs a cold start and a load at a tenth of a core. It could take the pace's `Slowdown` and `Loading`.
+
+## Slower links do not make a lookup endless
+
+A lookup of wide rows whose rounds shrank and did not grow again had raised that doubt. We joined 200,000 rows with 20,000 nested ones on four workers that live for 15 s, once at each rate.
+At 2, 0.8 and 0.4 Mbit/s that took 32, 82 and 276 s, in 6, 11 and 26 rounds, and each was exact. If rounds keep shrinking and over 20 would follow, `pace.isHopeless` fails the job. The job of 32 workers that raised the doubt was not run again.

@@ -64,3 +64,9 @@ Neither breaks a promise.
   [evictions are logged](bugs/replaced-worker-gets-its-rank-back.md) before a successor is admitted, that worker was never replaced, and its rank has had no other holder.
   A replaced worker is barred by the log. Only if the store has also lost that entry does it hold its rank until the first witness's hello, and no round is saved before that.
 - Workers have the store's credentials. These rules keep the protocol's word; they do not confine a hostile process.
+
+## If the store loses the entry too
+
+We tried that in a copy of the simulator. A frozen worker was replaced, all who knew of it died, and the log lost its last entries, which had barred it. A real store would have to lose the copies of those too.
+The worker then got its rank back, at seed 102. With the checks of who holds a rank left out, 193 such losses in 2,400 seeds gave no wrong state, no wrong output and no job that did not end.
+Nothing is left that could tell of the replacement, so we see no fix.
