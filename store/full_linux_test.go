@@ -38,3 +38,11 @@ func TestAJobWaitsAMinuteForRoomInADirectory(t *testing.T) {
 		})
 	}
 }
+
+// This known issue is expected to fail.
+func TestGapADirectorysPassingIOErrorIsNotTriedAgain(t *testing.T) {
+	var next error = syscall.EIO
+	if NewClient(Limits{}).whenRoom(WithPatience(t.Context(), jobsPatience), func() (err error) { err, next = next, nil; return err }) == nil {
+		t.Error("this gap has closed, so take it off the known issues")
+	}
+}

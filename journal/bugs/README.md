@@ -39,6 +39,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [bounds-in-the-order-of-categories](bounds-in-the-order-of-categories.md): A filter lost rows of a categorical of numbers that fastparquet wrote.
 - [broadcast-that-outlasts-a-life-is-never-given-up](broadcast-that-outlasts-a-life-is-never-given-up.md): A query failed where `join` finished, because each new worker had to read a whole broadcast table first.
 - [bucketed-table-gets-a-flood-of-files](bucketed-table-gets-a-flood-of-files.md): A commit to an Iceberg table with 1,024 buckets wrote about as many files as rows.
+- [build-outage-is-a-refusal](build-outage-is-a-refusal.md): `run` and `deploy` exited with 2 if Go's module proxy or pip's index was down.
 - [calls-in-threads-meet-a-half-imported-module](calls-in-threads-meet-a-half-imported-module.md): A call raised `AttributeError` if another thread was importing `pyarrow.dataset`, or another library of tables, at that moment.
 - [catalog-outage-is-a-refusal](catalog-outage-is-a-refusal.md): A commit raised `Refused`, which a schedule does not try again, if its Iceberg catalog was down for a moment as the call began.
 - [categorical-of-times-loses-its-type](categorical-of-times-loses-its-type.md): Durations came out as integers for pyarrow if a table's first file had them as a categorical.
@@ -111,6 +112,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [delta-txn-expires](delta-txn-expires.md): On a Delta table with `delta.setTransactionRetentionDuration`, a txn that was repeated after that time was committed twice.
 - [deploy-changes-the-processor](deploy-changes-the-processor.md): Without `--arch`, `deploy` changed a function's processor and said nothing.
 - [deploy-drops-build-tags](deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
+- [deploy-needs-an-undocumented-right](deploy-needs-an-undocumented-right.md): With just the documented rights, `deploy` was refused unless it had `--arch`.
 - [deploy-still-changes-a-processor](deploy-still-changes-a-processor.md): `deploy` gave all functions of a list the first one's processor, and took x86_64 if it could not ask.
 - [deploy_keeps_the_handler](deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [deploy-names-another-key](deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
@@ -312,6 +314,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lost-flags-are-told-other-keys](lost-flags-are-told-other-keys.md): After one pause or death of a worker, a right join by lookup committed thousands of matched rows a second time, padded with NULLs, with status 0.
 - [lost-launch-of-a-spare](lost-launch-of-a-spare.md): If the launch of a spare was lost or throttled, the job had one spare fewer for good.
 - [lost-order-refuses-a-structs-other-members](lost-order-refuses-a-structs-other-members.md): `WHERE s.n > 5` was refused for a plain integer, because another member of the struct had categories whose order no file can keep.
+- [lost-uploads-fail-the-job](lost-uploads-fail-the-job.md): A job failed at once if the store lost most ranks' unfinished uploads, though no work had been tried twice.
 - [many-collectives-exhaust-memory](many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
 - [many-cuts-overflow-a-timeout](many-cuts-overflow-a-timeout.md): After 32 silences in one ranged read, its tries get too little time.
 - [many-partitions-kill-workers](many-partitions-kill-workers.md): Thousands of partitions in no order killed small workers, for the files that they had ended.
@@ -323,11 +326,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [max-rows-refuses-a-small-join](max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
 - [max-with-nan](max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
 - [mesh-is-never-noted-after-an-early-death](mesh-is-never-noted-after-an-early-death.md): If a worker died at the start, no worker recorded that the mesh was complete.
+- [metrics-setting-fails-a-jobs-services](metrics-setting-fails-a-jobs-services.md): A job that started its own rendezvous and relay failed if `LOCKSTEP_METRICS` was set.
 - [milestone-leaves-a-stale-cache](milestone-leaves-a-stale-cache.md): After one death, a Go program that keeps a total in `Cached` and passes milestones committed a total that was too small.
 - [milestone_forgets_abandoners](milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
 - [misplaced-log-copy-hides-the-sound-entry](misplaced-log-copy-hides-the-sound-entry.md): If an object in `log-copy/` held another entry's bytes, the job could not resume, though `log/` was whole.
 - [missing-partition-column-is-refused](missing-partition-column-is-refused.md): A result that lacked a table's nullable partition column was refused, though missing columns are promised to be NULL.
 - [module-edited-in-a-run-gets-the-old-answer](module-edited-in-a-run-gets-the-old-answer.md): An edit during round 1, of a module in a folder that the program computes, gave rounds of both versions with status 0, and hid all later edits too.
+- [moment-of-a-full-disk-fails-the-job](moment-of-a-full-disk-fails-the-job.md): A job failed at once if its output directory had no room for two seconds, where the documents give a full store a minute.
 - [most-workers-lossy-are-kept](most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
 - [mount-away-for-a-moment-leaves-a-gap-in-the-log](mount-away-for-a-moment-leaves-a-gap-in-the-log.md): A job wrote log entries below the bare mount point while its file system was unmounted, and could never be resumed afterwards.
 - [named-s3-file-needs-a-listing](named-s3-file-needs-a-listing.md): A named S3 file was refused if its bucket allowed reads but no listing.
@@ -357,6 +362,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [one-bad-claim-costs-saved-rounds](one-bad-claim-costs-saved-rounds.md): A job whose claim had lost one bit was refused by its own command, and a finished one whose claim was gone was said not to be there.
 - [one-bad-log-entry-costs-saved-rounds](one-bad-log-entry-costs-saved-rounds.md): If the store lost or damaged one object of a job's log, a saved round was run again without a word, or the job could never resume.
 - [one-crash-rations-a-job-into-failing](one-crash-rations-a-job-into-failing.md): After any crash of a worker, a query with one large group failed for want of memory that its workers had, and so did every resume.
+- [one-dash-leaves-last-nights-report](one-dash-leaves-last-nights-report.md): After `-how` for `--how` the command exited with 2, and its report still said that it had succeeded.
 - [one-host-without-its-mount-ends-a-join](one-host-without-its-mount-ends-a-join.md): A job on lab hosts failed if one of them lacked the shared output folder or had it read-only, and could leave half of its files visible.
 - [one-word-switches-the-shuffles-check-off](one-word-switches-the-shuffles-check-off.md): One value that is no number to Arrow, such as `''`, switches off a shuffle's check for keys that round alike, so DuckDB's join can lack rows.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
@@ -430,6 +436,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [port-is-taken-before-its-service-listens](port-is-taken-before-its-service-listens.md): A job failed because another process took a port that it had set aside.
 - [posted-answer-waits-for-the-launchers-end](posted-answer-waits-for-the-launchers-end.md): With `sbatch-worker.sh` and a `--round-timeout` of a minute, a Python job's command could not be repeated.
 - [print-swallows-events](print-swallows-events.md): What a Go program printed without a newline swallowed the next event.
+- [printed-answer-waits-for-the-launchers-helper](printed-answer-waits-for-the-launchers-helper.md): A Python job could be neither resumed nor reported if its launcher left a process in the background.
 - [printing-step-fails-after-head](printing-step-fails-after-head.md): A Python step that printed failed its job with `BrokenPipeError` once the command's output had no reader.
 - [probe-poisons-location](probe-poisons-location.md): A location that was once refused for a store without create-once stayed refused when the store had it.
 - [process-outlives-its-step](process-outlives-its-step.md): A process that a Python step had started in a group of its own outlived the job.
@@ -548,6 +555,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [shuffle-still-separates-text-that-rounds](shuffle-still-separates-text-that-rounds.md): Text with an exponent, text too large for a float, and text that rounds to a short `float32` passed the check for keys that round alike, and a join of the two shuffles lacked rows.
 - [shutdown-of-the-submitter-stops-its-standby](shutdown-of-the-submitter-stops-its-standby.md): SIGTERM to the submitting command stops the job for its standbys too, which no document said.
 - [signal-reaches-a-stranger](signal-reaches-a-stranger.md): The lab, a worker and the fault tests signalled processes by numbers that they had listed earlier, and that could be another process's by then.
+- [silent-launcher-with-a-status-cannot-resume](silent-launcher-with-a-status-cannot-resume.md): A Python job could be neither resumed nor reported if its launcher kept a log and ended with status 1.
 - [silent-platform-is-blamed-on-the-workers](silent-platform-is-blamed-on-the-workers.md): A job whose platform could not be reached said to check the workers' route to the coordinator.
 - [silent-store-outlasts-the-round-timeout](silent-store-outlasts-the-round-timeout.md): A job waited for a silent store for more than twice its `--round-timeout`.
 - [six-launches-at-the-quota-end-after-a-minute](six-launches-at-the-quota-end-after-a-minute.md): A job near its quota failed if a replacement could not reach the coordinator for a minute.
@@ -638,10 +646,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [thread-of-an-earlier-step-is-dropped](thread-of-an-earlier-step-is-dropped.md): The work of a Python thread that an earlier step had left to run was lost with its worker, with status 0.
 - [thread-that-ends-with-python-fails-the-job](thread-that-ends-with-python-fails-the-job.md): A Python job that had been exact failed at its end for a thread that had nothing left to do.
 - [throttle-silences-a-worker](throttle-silences-a-worker.md): On a busy machine the lab could pause a throttled worker again before it had run at all, so that it was replaced as frozen.
+- [throttled-question-makes-an-arm-job-another](throttled-question-makes-an-arm-job-another.md): If Lambda throttled three questions, a Go program was built for the wrong processor, and its own job was refused.
 - [throttling-with-status-400-is-final](throttling-with-status-400-is-final.md): One `400 ThrottlingException` from the store, which is KMS's answer at its quota, failed or refused a job.
 - [ticking-thread-hangs-the-last-step](ticking-thread-hangs-the-last-step.md): A Python thread that ticked for ever hung the last step of a job that had been exact.
 - [tidying-forgets-a-job-that-went-on](tidying-forgets-a-job-that-went-on.md): A finished job removed the log that kept it from publishing again, and could then lose its files under `_SUCCESS`.
 - [time-of-day-is-written-as-utc](time-of-day-is-written-as-utc.md): With pyarrow 21, a time of day that a Python step wrote was read back as one in UTC.
+- [torn-report-refuses-every-later-run](torn-report-refuses-every-later-run.md): After a full disk had cut a report short, `lockstep run` refused to write over it.
 - [trickles-add-up-in-a-large-job](trickles-add-up-in-a-large-job.md): In a large job, workers that lost half of their packets were kept for minutes.
 - [two-failures-a-minute-apart](two-failures-a-minute-apart.md): Two failures a minute apart failed a long transfer that was making progress.
 - [two-iceberg-tables-share-a-txns-files](two-iceberg-tables-share-a-txns-files.md): Two Iceberg tables in one directory got the same files for the same txn, so dropping one destroyed the other's rows.

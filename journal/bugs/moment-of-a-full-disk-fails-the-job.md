@@ -9,7 +9,7 @@ A job failed at once if its output directory had no room for two seconds, where 
 **Fix.** A job's write to a directory is repeated for a minute while the disk or the quota is full, and the progress line says so. Each try writes its bytes anew before it syncs them.
 
 **Not built.** Other errors of a directory, such as `EIO`, are not tried again. A second `fsync` can succeed although the first has lost data, and a bad sector would cost a minute for each read.
-If most ranks meet one, the job still fails and resumes. A mount that is stale or has become read-only [costs only the worker](one-host-without-its-mount-ends-a-join.md).
+If most ranks meet one, the job still fails and resumes: `TestGapADirectorysPassingIOErrorIsNotTriedAgain`. A mount that is stale or has become read-only [costs only the worker](one-host-without-its-mount-ends-a-join.md).
 
 **Cost.** A disk that stays full ends the job a minute or more later, as on S3.
 

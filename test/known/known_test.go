@@ -28,12 +28,10 @@ const (
 
 // byChance are the slow scripts that show their bug in some runs only.
 var byChance = map[string]bool{
-	"crashes-still-ration-groups-into-failing.py":    true,
-	"hybrid-stalls-on-dropped-shortcuts.py":          true,
-	"large-dictionary-kills-small-workers.py":        true,
-	"large-waves-outlast-the-workers.py":             true,
-	"many-rendezvous-leave-python-no-descriptors.py": true,
-	"queued-data-starves-the-control-connection.py":  true,
+	"crashes-still-ration-groups-into-failing.py":   true,
+	"large-dictionary-kills-small-workers.py":       true,
+	"large-waves-outlast-the-workers.py":            true,
+	"queued-data-starves-the-control-connection.py": true,
 }
 
 func TestKnownIssuesStillShow(t *testing.T) {
