@@ -154,6 +154,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [escaped-default-partition](escaped-default-partition.md): An escaped `__HIVE_DEFAULT_PARTITION__` was read as NULL, although the escape marks it as a string.
 - [estimate-refuses-a-join-within-its-limit](estimate-refuses-a-join-within-its-limit.md): Daily snapshots with the same keys were refused for an estimate 60 times too high.
 - [exact-queries-on-meanings-are-now-refused](exact-queries-on-meanings-are-now-refused.md): Four ordinary queries on old dates, ordered categories and durations, which had been exact, were refused or failed.
+- [exchanged-object-that-minio-cannot-return](exchanged-object-that-minio-cannot-return.md): Damage on MinIO's disk to an object of an all-to-all through the store was waited out, and the object was not made again.
 - [executable-rebuilt-in-mid-job](executable-rebuilt-in-mid-job.md): In the lab, a replacement ran an executable that had been built again while the job ran.
 - [expired-credentials-are-not-renewed](expired-credentials-are-not-renewed.md): Credentials that expired on the way to the store failed a call, though they could be renewed.
 - [expired-old-claim-voids-the-new-job](expired-old-claim-voids-the-new-job.md): A rule that removes old files took the first job's claim, and the job that had overwritten it was then no longer found.
@@ -244,6 +245,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [join-beside-its-copy-commits-wrong-rows](join-beside-its-copy-commits-wrong-rows.md): A full join that was resumed beside a copy of its location, through one rendezvous, could write right rows that have a partner as having none.
 - [join-function-of-older-build](join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
 - [json-column-is-escaped-like-a-blob](json-column-is-escaped-like-a-blob.md): Used as text, a JSON column had `\x22` for each quote, so `=` and `LIKE` found no row.
+- [killed-doctor-blocks-its-location](killed-doctor-blocks-its-location.md): What a killed `doctor --scratch OUT` left behind refused every job in `OUT`, even with `--overwrite`.
 - [killed-host-leaves-a-router](killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
 - [killed-verify-blocks-location](killed-verify-blocks-location.md): What a killed `verify` left behind made the location refuse every command.
 - [lab-host-takes-impossible-sizes](lab-host-takes-impossible-sizes.md): `lab-host` accepted `--memory 0` and `--workers -1`.
@@ -345,6 +347,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [nested-below-a-partition](nested-below-a-partition.md): A job could write below another output's partition, or into one whose `_lockstep` was gone.
 - [nested-delta-variant-becomes-its-bytes](nested-delta-variant-becomes-its-bytes.md): A variant within a struct lost Spark's mark once the struct had gained or renamed a member.
 - [nested-outputs-at-once](nested-outputs-at-once.md): Two jobs, one in a partition of the other, both succeeded if the inner one was slow to plan.
+- [new-release-behind-current-makes-another-job](new-release-behind-current-makes-another-job.md): A command that ran in `/app/current` was refused as another job after a deployment, though its files were the same.
 - [newest-entry-lost-in-a-takeover](newest-entry-lost-in-a-takeover.md): After the loss of the log's newest entry, a new coordinator and its workers waited for each other.
 - [no-descriptors-to-start-python](no-descriptors-to-start-python.md): In the largest full mesh, a worker had too few descriptors to start Python again, and the job failed.
 - [no-receive-function-through-the-store](no-receive-function-through-the-store.md): Through the store, `ManyToMany` failed if a rank that is no receiver gave no receive function.
@@ -470,6 +473,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [refusal-keeps-the-location](refusal-keeps-the-location.md): A job that was refused for its links kept the location.
 - [refusal-revives-a-void-claim](refusal-revives-a-void-claim.md): After a refusal, a void claim could hide a job, or let its files be removed under `_SUCCESS`.
 - [refused-after-saved-rounds](refused-after-saved-rounds.md): A job that had saved rounds could end as refused.
+- [refused-night-blocks-its-table](refused-night-blocks-its-table.md): A job that was refused after its claim left a folder for which every job on the table around it was refused.
 - [refused-overwrite-deletes-output](refused-overwrite-deletes-output.md): A command with `--overwrite` that was refused had already deleted the earlier output.
 - [refused-overwrite-displaces-a-job](refused-overwrite-displaces-a-job.md): A command with `--overwrite` that was refused for its links cost an unfinished job all its saved rounds.
 - [regained-job-gives-way-later](regained-job-gives-way-later.md): A job that had regained its location lost it for good when the next `--overwrite` was refused.
@@ -606,6 +610,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [status-misreports-a-finished-job](status-misreports-a-finished-job.md): status gave a job's time wrongly after takeovers, and called a finished job with a gap in its log unfinished.
 - [status-of-deleted-files](status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
 - [status-passes-a-backup-of-two-nights](status-passes-a-backup-of-two-nights.md): `status` said "succeeded" of a location whose `_SUCCESS` stood over the files of two jobs.
+- [status-passes-two-nights-of-text-files](status-passes-two-nights-of-text-files.md): `status` said "succeeded" of a backup with two jobs' files under one `_SUCCESS`, if they were not Parquet.
 - [step-that-calls-goexit-hangs](step-that-calls-goexit-hangs.md): A step or a plan that called t.Fatal hung the job until its round timed out.
 - [step-that-prints-oomkilled-ends-its-job](step-that-prints-oomkilled-ends-its-job.md): Under `--launcher`, three preemptions failed a job whose step had just printed a line of data with that word.
 - [steps-log-line-is-a-kill-for-memory](steps-log-line-is-a-kill-for-memory.md): Under `--launcher`, a step that printed "Out of Memory" shortly before an unrelated death made that count as a kill for memory, and the third failed the job.
