@@ -75,7 +75,7 @@ def test_a_sum_of_durations_is_a_duration_just_if_all_fit():
             assert duckdb.read_parquet(files, hive_partitioning=True).fetchall() == wanted
             assert all(pq.read_schema(file).types[1:3] == [stored, waits.type] for file in files)
     table = DeltaTable.create("table", pa.schema({"total": pa.int64()}))
-    lockstep.sql("SELECT sum(wait) AS total FROM t", tables={"t": "t.parquet"}, out=table, **QUIET)
+    lockstep.sql("SELECT sum(wait)::BIGINT AS total FROM t", tables={"t": "t.parquet"}, out=table, **QUIET)
     assert table.to_pyarrow_table()["total"].to_pylist() == [3]
 
 
@@ -209,7 +209,6 @@ def test_a_ratio_of_durations_is_the_same_in_a_table():
         "ms / s * 100",
         "ms / s / k",
         "ms / s > 1",
-        "coalesce(ms / s, 0) / 1000",
         "ms // 1000 + s = ms",
         "least(ms / 1000, s, ms)",
     ],
@@ -392,3 +391,82 @@ def test_a_legacy_struct_and_a_computed_date_are_written_in_one_calendar(columns
     (row,), first = pq.read_table(file).to_pylist(), datetime.date(1, 1, 1)
     assert next(iter(row.values())) == first
     assert "s" not in row or row["s"]["d"] == row["s"]["ts"].date() == first
+
+
+def test_each_member_of_a_struct_has_its_own_calendar():
+    first, old = datetime.datetime(1, 1, 1), -719164
+    legacy = {"d": pa.array([old], pa.date32()), "ts": pa.array([old * 86400 * 10**6], pa.timestamp("us"))}
+    plain = {"d": pa.array([first.date()]), "ts": pa.array([first])}
+    for key, member in ("legacyINT96", "ts"), ("legacyDateTime", "d"):
+        s = pa.table(plain | {member: legacy[member]}).to_struct_array().chunk(0)
+        nested = {"s": s, "l": pa.ListArray.from_arrays([0, 1], s), "m": pa.MapArray.from_arrays([0, 1], [1], s)}
+        rows = pa.table(nested | {"recent": pa.array([0], pa.date32())})
+        with pq.ParquetWriter("t.parquet", rows.schema, use_deprecated_int96_timestamps=member == "ts", store_schema=False) as f:
+            f.write_table(rows)
+            f.add_key_value_metadata({"org.apache.spark.version": "4.0.1", f"org.apache.spark.{key}": ""})
+        for part in "s.d", "s.ts", "l[1].d", "l[1].ts":
+            assert answer(f"SELECT {part}::DATE::VARCHAR FROM t WHERE {part} = '0001-01-01'") == ["0001-01-01"]
+    (file,) = run("SELECT s, l, m, recent + 1 FROM t")
+    assert b"org.apache.spark.legacyDateTime" not in pq.read_metadata(file).metadata
+    (row,) = pq.read_table(file).to_pylist()
+    assert row["s"] == row["l"][0] == row["m"][0][1] == {"d": first.date(), "ts": first}
+
+
+@pytest.mark.parametrize(
+    ("values", "stored"),
+    [
+        (pa.array([7], pa.duration("s")), pa.int64()),
+        (pa.array([[7]], pa.list_(pa.duration("s"))), pa.list_(pa.int64())),
+        (pa.array(pd.period_range("2020-01", periods=1, freq="M")), pa.int64()),
+    ],
+)
+def test_a_table_takes_no_numbers_without_their_unit(values, stored):
+    table = DeltaTable.create("table", pa.schema({"x": stored}))
+    with pytest.raises(lockstep.Refused, match="without its unit"):
+        lockstep.sql("SELECT x FROM t", tables={"t": pa.table({"x": values})}, out=table, **QUIET)
+
+
+@pytest.mark.parametrize("library", ["polars", "pandas"])
+def test_categories_keep_their_order_beside_their_own_constants(library):
+    order = ["low", "mid", "high"]
+    if library == "polars":
+        pl.DataFrame({"k": 1, "c": pl.Series(order, dtype=pl.Enum(order))}).write_parquet("t.parquet")
+    else:
+        pq.write_table(in_order(*order), "t.parquet")
+    for rows, wanted in {
+        "SELECT c FROM t UNION ALL SELECT 'low' FROM t": "high",
+        "SELECT * FROM (SELECT 'low' AS c FROM t UNION ALL SELECT 'mid' FROM t) UNION ALL SELECT c FROM t": "high",
+        "SELECT CASE WHEN k > 1 THEN CASE WHEN k = 2 THEN 'mid' END ELSE c END AS c FROM t": "high",
+        "SELECT c FROM t UNION ALL SELECT 'absent' FROM t": "mid",
+        "SELECT c FROM t UNION ALL SELECT x || 'er' FROM (SELECT 'low' AS x FROM t)": "mid",
+    }.items():
+        assert answer(f"SELECT c FROM ({rows}) ORDER BY c")[-1] == wanted
+
+
+def test_a_bignum_stays_one_beside_integers():
+    t = duckdb.sql("SELECT x::BIGNUM AS b, 2 AS k FROM unnest(['9', '10', '100']) v(x)")
+    values = ["greatest(b, 0) AS c", "coalesce(b, '0') AS c", "greatest(k, b) AS c", "k AS c FROM t UNION ALL SELECT b"]
+    for n, value in enumerate(values):
+        result = lockstep.sql(f"SELECT max(c) FROM (SELECT {value} FROM t)", tables={"t": t}, out=f"out{n}", **QUIET)
+        assert result.dataset().to_table()[0].to_pylist() == ["100"]
+
+
+def test_other_factors_do_not_undo_a_conversion():
+    write_durations()
+    as_in_duckdb("SELECT 100 * (ms / 1000) / s, ms / 1000 > s / 2, ms / 1000 > 0.9 * s, 100 * ms / s / k / 1000 FROM t")
+    as_in_duckdb("SELECT sum(ms) / 1000 / count(*) > max(s), sum(k * ms) / 1000 / sum(s), avg((ms / 1000) * (ms / 1000)) FROM t")
+    as_in_duckdb("SELECT coalesce(ms / s, 0) / 1000, s // 60 || ' min', (s // 60)::VARCHAR FROM t")
+
+
+def test_sorted_categories_of_several_files_have_the_order_of_their_text():
+    for name in "AB", "BC", "CB":
+        pq.write_table(in_order(*name), f"{name}.parquet")
+    assert greatest(["AB.parquet", "BC.parquet"], "sorted") == "C"
+    with pytest.raises(lockstep.Refused, match="ordered categories"):
+        greatest(["AB.parquet", "CB.parquet"], "unsorted")
+
+
+def test_like_takes_a_dotted_capital_for_one_character():
+    field = {"name": "c", "type": "string", "nullable": True, "metadata": {"__COLLATIONS": {"c": "spark.UTF8_LCASE"}}}
+    write_as_spark("t", pa.table({"c": ["İzmir"]}), [field])
+    assert answer("SELECT c FROM t WHERE c LIKE '_ZMIR' AND c LIKE 'İZ%'") == ["İzmir"]

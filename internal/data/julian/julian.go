@@ -10,8 +10,11 @@ import (
 	"time"
 )
 
-// From these days on the calendars agree: 1582-10-15 for a date, and 1900-01-01 for a timestamp.
-const FirstAgreedDate, FirstAgreedTimestamp = -141427, -25567
+// From these days on the calendars agree.
+const (
+	FirstAgreedDate      = -141427 // 1582-10-15
+	FirstAgreedTimestamp = -25567  // 1900-01-01
+)
 
 const secondsInDay = 86400
 

@@ -3,6 +3,9 @@ package table
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -35,18 +38,19 @@ const (
 )
 
 // readCalendar notes a field's calendar, unless statistics show that it has no
-// value old enough for that to matter.
-func (c *Column) readCalendar(w *parsedFooter, field int) error {
+// value old enough for that to matter. Its type has the table's names.
+func (c *Column) readCalendar(w *parsedFooter, field int, t columnar.Type) error {
 	own, found := w.Schema.Fields[field], assertions{}
 	version, bySpark := w.Metadata[sparkVersionKey]
-	state := func(topic, key, firstProleptic string, zoned bool) {
+	paths := sync.OnceValue(func() []string { return leafPaths(t, "") })
+	state := func(leaf int, topic, key, firstProleptic string, zoned bool) {
 		_, marked := w.Metadata[key]
 		calendar := proleptic
 		if bySpark && (marked || version < firstProleptic) {
 			calendar = legacy
 		}
 		found[topic] = assertion{calendar, c.name, w.URL()}
-		c.mixedTimes = c.mixedTimes || own.Nested && calendar != legacy
+		c.noteRebased(paths()[leaf-own.First], calendar == legacy)
 		if calendar == legacy && zoned {
 			found[zoneTopic] = assertion{w.Metadata[legacyZoneKey], c.name, w.URL()}
 		}
@@ -55,16 +59,29 @@ func (c *Column) readCalendar(w *parsedFooter, field int) error {
 	for i := own.First; i < own.End; i++ {
 		switch leaf := &w.Schema.Leaves[i]; {
 		case leaf.Physical == format.Int96 && !w.AllNull(field):
-			state(int96Topic, legacyInt96Key, firstProlepticInt96, true)
+			state(i, int96Topic, legacyInt96Key, firstProlepticInt96, true)
 		case leaf.Kind == columnar.Date && w.MayBeBelow(i, firstGregorianDay):
-			state(datesTopic, legacyDatesKey, firstProlepticDates, false)
+			state(i, datesTopic, legacyDatesKey, firstProlepticDates, false)
 		case leaf.Kind == columnar.Timestamp && leaf.UTC && leaf.Unit > 1 && w.MayBeBelow(i, firstAgreedNanos/leaf.Unit):
-			state(datesTopic, legacyDatesKey, firstProlepticDates, true)
-		case leaf.Kind == columnar.Timestamp && (!leaf.UTC || leaf.Unit == 1): // Spark never rebases these.
-			c.mixedTimes = c.mixedTimes || own.Nested
+			state(i, datesTopic, legacyDatesKey, firstProlepticDates, true)
+		case leaf.Kind == columnar.Timestamp && w.MayBeBelow(i, firstAgreedNanos/leaf.Unit): // Spark never rebases these.
+			c.noteRebased(paths()[i-own.First], false)
 		}
 	}
 	return c.calendar.addAll(found)
+}
+
+func (c *Column) noteRebased(path string, is bool) {
+	was, known := c.rebased[path]
+	c.rebased[path], c.mixedTimes = was || is, c.mixedTimes || known && was != is
+}
+
+// ownCalendar takes from a part the legacy calendar of the whole, if none of its own leaves has that.
+func (c *Column) ownCalendar() {
+	if len(c.rebased) > 0 && !slices.Contains(slices.Collect(maps.Values(c.rebased)), true) {
+		c.calendar = maps.Clone(c.calendar)
+		maps.DeleteFunc(c.calendar, func(_ string, a assertion) bool { return a.value != proleptic })
+	}
 }
 
 // readPartition notes that a date in a path is in the proleptic calendar.
@@ -151,7 +168,7 @@ func (c *Column) IsConvertible() bool {
 	return !zoned || c.LegacyZone() != ""
 }
 
-// LegacyZone returns the name of the julian.Zone in which all of the column's timestamps have the legacy calendar, or "" if there is none.
+// LegacyZone returns the name of the julian.Zone of the column's legacy timestamps, or "" if they cannot be converted.
 func (c *Column) LegacyZone() string {
 	noted, zoned := c.calendar[zoneTopic]
 	name := cmp.Or(noted.value, "UTC") // Spark 2 noted no zone, and a reader then takes its own.

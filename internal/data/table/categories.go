@@ -27,7 +27,7 @@ type orderedPart struct {
 
 var errNoOrder = errors.New("no one list of them is known for all of its values")
 
-// and returns the order of the values of two parts, which they have only if their categories are the same.
+// and returns the order of the values of two parts.
 func (p *orderedPart) and(other *orderedPart) *orderedPart {
 	if p.enum != nil && slices.Equal(p.enum, other.enum) {
 		return p
@@ -38,12 +38,33 @@ func (p *orderedPart) and(other *orderedPart) *orderedPart {
 			return nil, err
 		}
 		theirs, err := other.categories()
-		if err == nil && !slices.Equal(ours, theirs) {
-			err = errNoOrder
+		if err != nil {
+			return nil, err
 		}
-		return ours, err
+		return oneOrder(ours, theirs)
 	}), chosen: p.chosen && other.chosen}
 }
+
+// oneOrder unites two lists of categories, if they are the same or both in the order of their text.
+func oneOrder(a, b []string) ([]string, error) {
+	switch {
+	case a == nil, slices.Equal(a, b):
+		return b, nil
+	case slices.IsSorted(a) && slices.IsSorted(b):
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))), nil
+	}
+	return nil, errNoOrder
+}
+
+// OfLiterals returns the meaning of such values, if each is NULL or one of some strings of a query's text.
+func (c *Column) OfLiterals(literals []string) *Column {
+	known := *c
+	known.literals = literals
+	return &known
+}
+
+// Literals returns those that OfLiterals was given, or nil.
+func (c *Column) Literals() []string { return c.literals }
 
 // noteOrderedCategories marks a part as one. Readers restore such an order for strings and bytes alone.
 func (c *Column) noteOrderedCategories(w *parsedFooter, t columnar.Type, path string) {
@@ -252,11 +273,8 @@ func (t *Table) readCategories(ctx context.Context, field, leaf int) (categories
 				}
 				mu.Lock()
 				defer mu.Unlock()
-				if categories != nil && !slices.Equal(categories, entries) {
-					return errNoOrder
-				}
-				categories = entries
-				return nil
+				categories, err = oneOrder(categories, entries)
+				return err
 			})
 		}
 	}

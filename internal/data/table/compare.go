@@ -76,6 +76,16 @@ func (c *Column) Unit() time.Duration {
 // IsSpan reports whether the values are durations, or Spark's numbers of months.
 func (c *Column) IsSpan() bool { return c.Unit() > 0 || c.spark[""].interval() != "" }
 
+// CheckUnitless refuses a column with durations or periods, whose numbers depend on the unit that their writer chose.
+func (c *Column) CheckUnitless() error {
+	for _, path := range slices.Sorted(maps.Keys(c.arrow)) {
+		if hint := c.arrow[path]; c.hasValues(path) && (hint.Type.ID == arrow.Duration || hint.Metadata["ARROW:extension:name"] == "pandas.period") {
+			return fmt.Errorf("%s, and the table would get its number without its unit: cast it to BIGINT in a query, in the unit that the table has", c.spell(path))
+		}
+	}
+	return nil
+}
+
 // IsCoded reports whether the stored values are codes, whose digits or bytes are not what their writer would show.
 func (c *Column) IsCoded() bool {
 	var extension string

@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"strings"
 )
@@ -38,14 +39,18 @@ func (c *Column) Padded() *Column {
 func (c *Column) Member(name string) *Column { return c.part(memberStep(name)) }
 
 // Element returns the meaning of a list's elements.
-func (c *Column) Element() *Column { return c.part("[0]") }
+func (c *Column) Element() *Column { return c.Child(0) }
+
+// Child returns the meaning of the ith part of a list or a map.
+func (c *Column) Child(i int) *Column { return c.part(fmt.Sprintf("[%d]", i)) }
 
 func (c *Column) part(step string) *Column {
 	p := &Column{
 		conflict: c.conflict, large: c.large, padded: true, calendar: c.calendar, files: c.files,
 		arrow: below(c.arrow, step), spark: below(c.spark, step), ordered: below(c.ordered, step), unrounded: below(c.unrounded, step),
-		byArrow: c.byArrow, byNewSpark: c.byNewSpark, sparkVersion: c.sparkVersion, mixedTimes: c.mixedTimes,
+		byArrow: c.byArrow, byNewSpark: c.byNewSpark, sparkVersion: c.sparkVersion, mixedTimes: c.mixedTimes, rebased: below(c.rebased, step),
 	}
+	p.ownCalendar()
 	if c.name != "" {
 		p.name = c.name + step
 	}
@@ -155,6 +160,9 @@ func United(a, b *Column, sameType bool) *Column {
 	seen := map[largePart]bool{}
 	for _, c := range []*Column{a, b} {
 		maps.Copy(both.calendar, c.calendar)
+		for path, is := range c.rebased {
+			both.noteRebased(path, is)
+		}
 		for path, parts := range c.unrounded {
 			for _, p := range parts {
 				if !seen[p] { // A column may meet itself, again and again.

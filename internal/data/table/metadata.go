@@ -24,15 +24,18 @@ type Column struct {
 	widened  bool // some file has it in another type than the table
 	large    bool // it is nested, and has integers that a float64 may not hold
 	padded   bool // it may have NULLs for which its dtype in a file did not allow
-	// scale is what a query has multiplied a duration by: 0 if by nothing, and NaN if by no one number.
-	scale float64
+	// scale is what a query has multiplied a duration by. It is NaN if that differs between the values.
+	scale factors
 	// missing is the factor that a ratio of durations, from which the values come, still needs to make up for their units, or 0.
 	missing float64
 	// anyUnit says that the values count the units of whichever duration they meet.
 	anyUnit bool
+	// literals, if not nil, are all the strings that it can have.
+	literals []string
 	// anyAge says that a query computed the dates or times, so that no statistics show whether some are old.
 	anyAge bool
-	// mixedTimes says that it is nested, and has timestamps that its calendar does not hold for.
+	// rebased says of each leaf that may be old, by its path, whether it is in the legacy calendar. mixedTimes says that one is so only in part.
+	rebased    map[string]bool
 	mixedTimes bool
 	// intervals is the Arrow type of pandas' intervals of integers, once Padded has taken that from the column.
 	intervals *arrowHint
@@ -56,7 +59,7 @@ type Column struct {
 
 func newColumn(name string) *Column {
 	return &Column{
-		name: name, assertions: assertions{}, calendar: assertions{},
+		name: name, assertions: assertions{}, calendar: assertions{}, rebased: map[string]bool{},
 		arrow: map[string]*arrowHint{}, spark: map[string]sparkMark{}, ordered: map[string]*orderedPart{}, unrounded: map[string][]largePart{},
 	}
 }
@@ -211,7 +214,7 @@ func (c *Column) read(w *parsedFooter, field int) error {
 	c.files, c.large = c.files+1, c.large || w.hasLargeMembers(field)
 	defer c.noteUnrounded(w, field)
 	if c.last == w.statements {
-		return c.readCalendar(w, field)
+		return c.readCalendar(w, field, w.types[field])
 	}
 	c.last = w.statements
 	var stated *arrow.Field
@@ -221,7 +224,7 @@ func (c *Column) read(w *parsedFooter, field int) error {
 	t := w.types[field]
 	c.readEnums(w, field, t)
 	defer c.readLostOrder(w, field, t)
-	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t, t), c.readCalendar(w, field), c.readGeo(w, t.Name))
+	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t, t), c.readCalendar(w, field, t), c.readGeo(w, t.Name))
 }
 
 // assert notes what a file says on a topic.

@@ -10,15 +10,25 @@ import (
 // a quotient is a number, made of the stored values as in DuckDB. It is never converted, and never written with a unit.
 // Its factor changes no value. It is kept only to refuse a query in which different units would meet unconverted.
 
+// factors are the products of a duration's constant factors below 1, and of those above. They are
+// kept apart so that in 100 * (ms / 1000), the first does not hide the conversion.
+type factors struct{ down, up float64 }
+
+var noFactors = factors{1, 1}
+
 // Scaled returns the meaning of a duration's product with a factor, which is NaN if it is not known.
 func (c *Column) Scaled(factor float64) *Column {
 	scaled := *c
-	scaled.scale = cmp.Or(c.scale, 1) * math.Abs(factor)
+	if scaled.scale, factor = cmp.Or(c.scale, noFactors), math.Abs(factor); factor < 1 {
+		scaled.scale.down *= factor
+	} else if factor > 1 {
+		scaled.scale.up *= factor
+	}
 	return &scaled
 }
 
 // IsScaled reports whether the values are a duration's products or quotients.
-func (c *Column) IsScaled() bool { return c.scale != 0 }
+func (c *Column) IsScaled() bool { return c.scale != factors{} }
 
 // Plus returns the meaning of a duration's sum with another that is Alike.
 func (c *Column) Plus(other *Column) *Column {
@@ -27,17 +37,30 @@ func (c *Column) Plus(other *Column) *Column {
 	return &sum
 }
 
-func commonScale(a, b *Column) float64 {
-	if cmp.Or(a.scale, 1) != cmp.Or(b.scale, 1) {
-		return math.NaN()
+func commonScale(a, b *Column) factors {
+	if cmp.Or(a.scale, noFactors) != cmp.Or(b.scale, noFactors) {
+		return factors{math.NaN(), math.NaN()}
 	}
 	return cmp.Or(a.scale, b.scale)
+}
+
+// converting returns the product of those factors of two durations that lead from the first's unit to the second's, and the one that is needed.
+func converting(a, b *Column) (factor, conversion float64) {
+	ours, theirs := cmp.Or(a.scale, noFactors), cmp.Or(b.scale, noFactors)
+	factor, conversion = 1, float64(a.Unit())/float64(b.Unit())
+	if conversion <= 1 {
+		factor *= ours.down / theirs.up
+	}
+	if conversion >= 1 {
+		factor *= ours.up / theirs.down
+	}
+	return factor, conversion
 }
 
 // ScaledToOneUnit reports whether the factors of two durations make up for the difference of their units.
 // They may go beyond it: beside milliseconds, s * 2000 is twice s * 1000.
 func ScaledToOneUnit(a, b *Column) bool {
-	return reaches(cmp.Or(a.scale, 1)/cmp.Or(b.scale, 1), float64(a.Unit())/float64(b.Unit()))
+	return reaches(converting(a, b))
 }
 
 // reaches reports whether a factor is that of a conversion, or lies beyond it as seen from 1.
@@ -49,8 +72,8 @@ func reaches(factor, conversion float64) bool {
 
 // Ratio returns the meaning of one duration's stored values divided by those of one in another unit.
 func Ratio(a, b *Column) *Column {
-	stored := &Column{missing: float64(a.Unit()) / float64(b.Unit())}
-	return stored.Times(cmp.Or(a.scale, 1) / cmp.Or(b.scale, 1))
+	factor, conversion := converting(a, b)
+	return (&Column{missing: conversion}).Times(factor)
 }
 
 // Times returns the meaning of a Ratio's product with a factor, which is NaN if it is not known.
@@ -58,7 +81,10 @@ func (c *Column) Times(factor float64) *Column {
 	if reaches(math.Abs(factor), c.missing) {
 		return Plain
 	}
-	return &Column{missing: c.missing / math.Abs(factor)}
+	if math.Log(math.Abs(factor))*math.Log(c.missing) > 0 {
+		return &Column{missing: c.missing / math.Abs(factor)}
+	}
+	return c
 }
 
 // Inverse returns the meaning of 1 divided by a Ratio.
@@ -69,6 +95,9 @@ var TrueRatio = &Column{missing: 1}
 
 // IsTrueRatio reports whether the values are made of a TrueRatio.
 func (c *Column) IsTrueRatio() bool { return c.missing == 1 }
+
+// Missing returns the factor that would make a ratio the true one. For any other values it is 0.
+func (c *Column) Missing() float64 { return c.missing }
 
 // ErrUnconverted refuses a ratio of which it is not clear whether the query converts it.
 var ErrUnconverted = errors.New("durations in different units are divided, and it is not clear whether the query's numbers convert them: " +

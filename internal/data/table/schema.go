@@ -178,12 +178,14 @@ func (t *Table) describeDeclared(files []File, footers []*parquet.File) {
 				if c.conflict = cmp.Or(c.conflict, c.read(w, field)); c.conflict != nil && len(c.spark) == 0 {
 					bare := newColumn(c.name)
 					bare.assertions, bare.calendar, bare.sparkVersion = c.assertions, c.calendar, c.sparkVersion
+					bare.rebased, bare.mixedTimes = c.rebased, c.mixedTimes
 					delete(bare.assertions, pandasZoneTopic)
 					changed[c], *c = true, *bare
 				}
 			}
 			if changed[c] {
-				c.conflict = cmp.Or(c.conflict, c.readCalendar(w, field), c.readSpark(w, w.types[field], renamed[footer.Schema][field]))
+				declared := renamed[footer.Schema][field]
+				c.conflict = cmp.Or(c.conflict, c.readCalendar(w, field, declared), c.readSpark(w, w.types[field], declared))
 				c.sparkHint = sparkHint{}
 			}
 			if !w.hasNulls(field) {

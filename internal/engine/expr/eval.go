@@ -232,7 +232,7 @@ func (c compiler) compile(e *Expr) kernel {
 	case OpIsNull:
 		return isNull(args[0])
 	case OpProleptic:
-		return toProleptic(e.Type, OldTimes(e.Text), args[0])
+		return toProleptic(e.Type, e.Text, args[0])
 	}
 	for i := 0; i < len(args) && !c.folding && outcomes[e.Op] == 0; i++ {
 		if v, err := fold(e.Args[i]); err == nil && v.isNull(0) { // The other operands cannot fail then.

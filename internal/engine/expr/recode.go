@@ -3,7 +3,9 @@ package expr
 import (
 	"fmt"
 	"math/big"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -87,8 +89,15 @@ const (
 )
 
 // Proleptic returns a value with the dates and timestamps of Spark's LEGACY calendar as Spark reads them.
-func Proleptic(e *Expr, old OldTimes) *Expr {
-	return &Expr{Op: OpProleptic, Type: e.Type, Args: []*Expr{e}, Text: string(old)}
+// Spared says of each leaf whether it stays as it is.
+func Proleptic(e *Expr, old OldTimes, spared ...bool) *Expr {
+	text := []byte(old)
+	for leaf, is := range spared {
+		if is {
+			text = fmt.Append(text, " ", leaf)
+		}
+	}
+	return &Expr{Op: OpProleptic, Type: e.Type, Args: []*Expr{e}, Text: string(text)}
 }
 
 func isOld(x int64, k Kind) bool {
@@ -99,20 +108,33 @@ func isOld(x int64, k Kind) bool {
 }
 
 //go:noinline
-func toProleptic(t Type, old OldTimes, arg kernel) kernel {
+func toProleptic(t Type, text string, arg kernel) kernel {
+	words := strings.Split(text, " ")
+	old, spared := OldTimes(words[0]), words[1:]
 	out, zone := newVector(t), julian.Named(string(old))
 	return func(columns []columnar.Column, rows []int32) *vector {
 		out.clear()
 		out.append(arg(columns, rows))
-		rebase(out, old, zone)
+		for leaf, v := range leavesOf(out) {
+			if !slices.Contains(spared, strconv.Itoa(leaf)) {
+				rebase(v, old, zone)
+			}
+		}
 		return out
 	}
 }
 
-func rebase(v *vector, old OldTimes, zone *julian.Zone) {
-	for _, child := range v.children {
-		rebase(child, old, zone)
+func leavesOf(v *vector) (leaves []*vector) {
+	if len(v.children) == 0 {
+		return []*vector{v}
 	}
+	for _, child := range v.children {
+		leaves = append(leaves, leavesOf(child)...)
+	}
+	return leaves
+}
+
+func rebase(v *vector, old OldTimes, zone *julian.Zone) {
 	if !v.kind.hasDate() {
 		return
 	}
@@ -124,7 +146,7 @@ func rebase(v *vector, old OldTimes, zone *julian.Zone) {
 		case v.kind == Date:
 			v.ints[i] = julian.Day(x)
 		case zone == nil:
-			fail("a timestamp before 1900 is in Spark's LEGACY calendar, and its zone is not known or its struct mixes calendars: have Spark write it as CORRECTED")
+			fail("a timestamp before 1900 is in Spark's LEGACY calendar, and its zone is not known or its column mixes calendars: have Spark write it as CORRECTED")
 		default:
 			inSecond := ticksInDay(v.kind) / secondsInDay
 			second, rest := floorDivide(x, inSecond)

@@ -27,34 +27,39 @@ func equatable(values []*expr.Expr) ([]*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return collated(values)
+	return collated(folded)(values)
 }
 
 // ignoresCase is the one collation that is honoured. The others need ICU's tables.
 const ignoresCase = "UTF8_LCASE"
 
-// collated returns values whose bytes compare as the given ones do under their collation. A plain string takes that of the others.
-func collated(values []*expr.Expr) ([]*expr.Expr, error) {
-	folds := false
-	for _, v := range values {
-		if c := Of(v); c.Collation() == ignoresCase {
-			folds = true
-		} else if err := c.CheckEqualAsStored(); err != nil {
-			return nil, err
+// collated returns what gives values bytes that compare as they do under their collation. A plain string takes that of the others.
+func collated(fold func(*expr.Expr) *expr.Expr) func([]*expr.Expr) ([]*expr.Expr, error) {
+	return func(values []*expr.Expr) ([]*expr.Expr, error) {
+		folds := false
+		for _, v := range values {
+			if c := Of(v); c.Collation() == ignoresCase {
+				folds = true
+			} else if err := c.CheckEqualAsStored(); err != nil {
+				return nil, err
+			}
 		}
+		return mapped(values, func(v *expr.Expr) *expr.Expr {
+			if folds && v.Type.Kind == expr.Varchar {
+				return fold(v)
+			}
+			return v
+		}), nil
 	}
-	if !folds {
-		return values, nil
-	}
-	return mapped(values, folded), nil
 }
 
-// folded returns a string as UTF8_LCASE sees it. That differs from lower in the dotted capital I and the final sigma.
+// folded returns a string as UTF8_LCASE sees it, in which the dotted capital I becomes two characters.
 func folded(e *expr.Expr) *expr.Expr {
-	if e.Type.Kind != expr.Varchar {
-		return e
-	}
-	e = must(expr.Call("replace", e, expr.String("İ"), expr.String("i\u0307")))
+	return lowered(must(expr.Call("replace", e, expr.String("İ"), expr.String("i\u0307"))))
+}
+
+// lowered differs from lower in the final sigma.
+func lowered(e *expr.Expr) *expr.Expr {
 	return must(expr.Call("replace", must(expr.Call("lower", e)), expr.String("ς"), expr.String("σ")))
 }
 

@@ -18,8 +18,10 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 		return test(op, besideRecentDates(args), equatable)
 	case expr.OpLess, expr.OpLessEqual, expr.OpGreater, expr.OpGreaterEqual, expr.OpBetween:
 		return test(op, besideRecentDates(args), sortable)
-	case expr.OpLike, "starts_with":
-		return test(op, args, collated)
+	case "starts_with":
+		return test(op, args, collated(folded))
+	case expr.OpLike: // It counts characters.
+		return test(op, args, collated(lowered))
 	case "least", "greatest":
 		return extreme(op, args)
 	case "coalesce":
@@ -128,6 +130,8 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 	case divides && last: // a rate for each of its units
 		ratio = table.Plain
 	case divides, op == expr.OpMultiply && first != last, op == "abs", op == "round" && first:
+	case !slices.ContainsFunc(args, func(v *expr.Expr) bool { return isSpan(v) && !Of(v).IsScaled() }): // Those are numbers.
+		return Call(op, mapped(args, asNumber)...)
 	default:
 		return nil, coded(Of(args[slices.IndexFunc(args, isSpan)]))
 	}
@@ -157,6 +161,13 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 	return like(with(span, c), e), nil
 }
 
+func asNumber(e *expr.Expr) *expr.Expr {
+	if isSpan(e) {
+		return computed(e, e)
+	}
+	return e
+}
+
 // factor returns a constant's value, and NaN for anything else.
 func factor(e *expr.Expr) float64 {
 	if text, err := expr.Cast(e, expr.Type{Kind: expr.Varchar}); err == nil {
@@ -179,7 +190,7 @@ func like(span, number *expr.Expr) *expr.Expr {
 
 // Cast is expr.Cast. A cast to a number, or to the type that stores a value, is the way to ask for the stored value.
 func Cast(e *expr.Expr, to expr.Type) (*expr.Expr, error) {
-	if c := Of(e); to.Kind == expr.Varchar && (c.IsCoded() || c.IsSpan()) {
+	if c := Of(e); to.Kind == expr.Varchar && (c.IsCoded() || c.IsSpan() && !c.IsScaled()) {
 		return nil, coded(c)
 	}
 	e = proleptic(e)

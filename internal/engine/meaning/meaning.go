@@ -47,9 +47,17 @@ func Of(e *expr.Expr) *table.Column {
 // TypeOf returns the type of a column that has e's values.
 func TypeOf(e *expr.Expr) expr.Type {
 	if isInAnyUnit(e) {
-		return e.Type.WithMeaning(Of(e).InAnyUnit())
+		return e.Type.WithMeaning(Of(e).InAnyUnit().OfLiterals(literalsOf(e)))
 	}
 	return e.Type.WithMeaning(Of(e))
+}
+
+// literalsOf returns all the strings that e can be, if the query's text has them.
+func literalsOf(e *expr.Expr) []string {
+	if c, ok := e.Constant(); ok && !c.Null && e.Type.Kind == expr.Varchar {
+		return []string{c.Text}
+	}
+	return Of(e).Literals()
 }
 
 func with(e *expr.Expr, c *table.Column) *expr.Expr {
@@ -104,9 +112,28 @@ func proleptic(e *expr.Expr) *expr.Expr {
 	case !c.HasLegacyCalendar():
 		return e
 	case c.LegacyZone() != "":
-		return with(expr.Proleptic(e, expr.OldTimes(c.LegacyZone())), c.Proleptic())
+		return with(expr.Proleptic(e, expr.OldTimes(c.LegacyZone()), sparedLeaves(e.Type, c)...), c.Proleptic())
 	case e.Type.Kind == expr.Date || e.Type.Children != nil:
-		return with(expr.Proleptic(e, expr.NoOldTimes), c.Proleptic())
+		return with(expr.Proleptic(e, expr.NoOldTimes, sparedLeaves(e.Type, c)...), c.Proleptic())
 	}
 	return with(expr.Proleptic(e, expr.NoOldTimes), c.Undated())
+}
+
+// sparedLeaves says of each leaf of a type whether it is in the calendar of SQL already.
+func sparedLeaves(t expr.Type, c *table.Column) (spared []bool) {
+	if t.Children == nil {
+		return []bool{!c.HasLegacyCalendar()}
+	}
+	children := t.Children
+	if t.Kind == expr.Map {
+		children = children[0].Children
+	}
+	for i, child := range children {
+		own := c.Child(i)
+		if t.Kind == expr.Struct {
+			own = c.Member(t.Names[i])
+		}
+		spared = append(spared, sparedLeaves(child, own)...)
+	}
+	return spared
 }

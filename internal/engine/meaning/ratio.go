@@ -42,13 +42,15 @@ func CheckConverted(values []*expr.Expr) error {
 	return cmp.Or(mapped(values, func(v *expr.Expr) error { return Of(v).CheckConverted() })...)
 }
 
-// checkRatios is CheckConverted for values that meet. A true ratio may not meet a number that could be meant to convert it, as in ms / s = 1000.
+// checkRatios lets a ratio meet only NULL, 0 and its like. Any other number could be meant to convert it, as in ms / s = 1000.
 func checkRatios(values []*expr.Expr) error {
-	mayConvert := func(v *expr.Expr) bool { return !isTrueRatio(v) && !Of(v).IsNull() && factor(v) != 0 }
-	if slices.ContainsFunc(values, isTrueRatio) && slices.ContainsFunc(values, mayConvert) {
+	ratios := slices.DeleteFunc(slices.Clone(values), func(v *expr.Expr) bool { return Of(v).Missing() == 0 })
+	if len(ratios) > 0 && slices.ContainsFunc(values, func(v *expr.Expr) bool {
+		return Of(v).Missing() != Of(ratios[0]).Missing() && !Of(v).IsNull() && factor(v) != 0
+	}) {
 		return table.ErrUnconverted
 	}
-	return CheckConverted(values)
+	return nil
 }
 
 // ratioOf returns the meaning of a ratio of durations in different units, or of such a ratio's product or quotient, as in ms / s / 1000.

@@ -175,11 +175,18 @@ func countingUnits(values []*expr.Expr) []*expr.Expr {
 
 // United returns the meaning of a column of some type that has the values that Aligned returned.
 func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
+	isBignum := func(v *expr.Expr) bool { return v.Type.Kind == expr.Varchar && Of(v).IsBignum() }
+	isText := func(v *expr.Expr) bool {
+		return v.Type.Kind == expr.Varchar && hasSay(v) && Of(v).Literals() == nil && !isBignum(v)
+	}
+	if i := slices.IndexFunc(values, isBignum); i >= 0 && !slices.ContainsFunc(values, isText) {
+		return Of(values[i]).Padded(), nil
+	}
 	var all *table.Column
 	var rest []*expr.Expr
 	for _, v := range values {
 		c := Of(v)
-		if !hasSay(v) {
+		if !hasSay(v) || c.Literals() != nil {
 			rest = append(rest, v)
 			continue
 		}
@@ -201,7 +208,11 @@ func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
 		}
 	}
 	if all == nil {
-		if all = table.Plain.InAnyUnit(); !slices.ContainsFunc(rest, func(v *expr.Expr) bool { return !Of(v).IsNull() }) {
+		literals := slices.Compact(slices.Sorted(slices.Values(slices.Concat(mapped(rest, literalsOf)...))))
+		if t.Kind != expr.Varchar || slices.ContainsFunc(rest, func(v *expr.Expr) bool { return !Of(v).IsNull() && literalsOf(v) == nil }) {
+			literals = nil
+		}
+		if all = table.Plain.InAnyUnit().OfLiterals(literals); !slices.ContainsFunc(rest, func(v *expr.Expr) bool { return !Of(v).IsNull() }) {
 			return table.Nulls, nil
 		}
 	}
@@ -213,6 +224,9 @@ func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
 
 // admitting returns the meaning of a column of some type once it also has a NULL or a constant.
 func admitting(c *table.Column, t expr.Type, v *expr.Expr) *table.Column {
+	for _, text := range Of(v).Literals() {
+		c = admitting(c, t, expr.String(text)).Chosen()
+	}
 	if cast, err := expr.Cast(v, t); err == nil {
 		v = cast
 	}

@@ -121,8 +121,10 @@ func (r resolver) refuseName(t *term) {
 	if sessionValues[bareName(t)] {
 		refuse(t.at, "%s is not supported, and only a column of a table in this FROM can be called so: write a literal, or choose another alias", strings.ToUpper(whole))
 	}
-	if slices.ContainsFunc(r.unseen, func(s *scope) bool { return r.column(s, t) != nil }) {
-		refuse(t.at, "%q belongs to an outer query: a subquery can use only the query right around it, in the WHERE of its one SELECT", whole)
+	for _, outer := range slices.Backward(r.unseen) {
+		if r.column(outer, t) != nil {
+			refuse(t.at, "%q belongs to an outer query: a subquery can use only the query right around it, in the WHERE of its one SELECT", whole)
+		}
 	}
 	if len(t.path) > 1 {
 		if s = s.table(t.at, t.path[0]); s == nil {

@@ -1,11 +1,13 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/fit"
 	"lockstep/internal/data/hive"
+	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/plan"
 )
@@ -15,6 +17,9 @@ func checkFit(schema *columnar.Schema, q *Query) error {
 	for field, c := range q.Columns {
 		if c != nil && c.HasLegacyCalendar() {
 			return fmt.Errorf("column %q is in Spark's LEGACY calendar, which a table's readers do not know: have Spark write it as CORRECTED", schema.Fields[field].Name)
+		}
+		if err := cmp.Or(c, table.Plain).CheckUnitless(); err != nil {
+			return err
 		}
 	}
 	f, err := fit.New(schema, q.Into)
