@@ -103,7 +103,7 @@ servers: $(VENV)/pytest
 # The Python package is tested as pip installs it. uv fetches the tests' libraries several times as fast.
 test-python: $(VENV)/pytest $(VENV)/versitygw
 	$(VENV)/pip install -q --force-reinstall --no-deps ./python
-	cd python && $(VENV)/ruff check --no-cache && $(VENV)/ruff format --no-cache --check
+	cd python && $(VENV)/ruff check --no-cache . ../internal/data/julian && $(VENV)/ruff format --no-cache --check . ../internal/data/julian
 	cd python && $(VENV)/mypy --cache-dir $(VENV)/../mypy
 	cd python && PATH="$(VENV):$$PATH" pytest -q -p no:cacheprovider -n $$(($(PROCESSES) > 4 ? $(PROCESSES) : 4))
 

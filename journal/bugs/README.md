@@ -34,6 +34,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [auto-refuses-a-semi-join-that-fits](auto-refuses-a-semi-join-that-fits.md): `--workers auto` refused a semi join that ran when the number was given.
 - [backup-refuses-an-overwrite](backup-refuses-an-overwrite.md): An `--overwrite` was refused if the earlier output got a `cp -al`, a `chmod -R` or a `chown -R` while the command planned.
 - [batch-changed-after-send](batch-changed-after-send.md): A step that reused a batch's memory got a wrong answer if the batch was for its own rank or went through the store.
+- [bignum-is-text-after-greatest-or-a-union](bignum-is-text-after-greatest-or-a-union.md): The `max` of 9, 10 and 100 was 9 once a `BIGNUM` had met an integer or a constant.
 - [bit-flipped-in-a-staged-part](bit-flipped-in-a-staged-part.md): A bit that changed in a staged part on the server's disk was committed with status 0.
 - [blocked-producer-is-lost](blocked-producer-is-lost.md): A Python thread that waited to put into a queue, or for a signal, was dropped with status 0.
 - [bounds-in-the-order-of-categories](bounds-in-the-order-of-categories.md): A filter lost rows of a categorical of numbers that fastparquet wrote.
@@ -67,10 +68,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [constants-beside-a-duration-are-refused](constants-beside-a-duration-are-refused.md): A constant that came through a `CASE`, a union or a subquery was refused beside a duration, and so was `(ms / 1000)::BIGINT = s`.
 - [control-character-in-an-s3-key](control-character-in-an-s3-key.md): A job failed with "the object has changed" if an S3 key of its input had a control character.
 - [converted-duration-is-written-in-its-old-unit](converted-duration-is-written-in-its-old-unit.md): `ms // 1000` was written as a duration in milliseconds, so the next job converted it again, and `ms / s / 1000` was converted twice in one query.
+- [converted-durations-are-refused](converted-durations-are-refused.md): `100 * (ms / 1000) / s` was refused, though 08eb69c1 answered it as DuckDB does.
 - [copy-in-a-sibling-folder-doubles-rows](copy-in-a-sibling-folder-doubles-rows.md): A file with a unique name was read twice if it had been copied from `night/` to `backup/`, or two folders down.
 - [copy-of-a-file-doubles-rows](copy-of-a-file-doubles-rows.md): A copy such as `a (1).parquet` beside `a.parquet` was read as a part of the table, so each of its rows counted twice.
 - [copy-under-its-own-name-doubles-rows](copy-under-its-own-name-doubles-rows.md): A copy of a file was read as a part of the table if it lay in a folder under the same name, or had a prefix or an ending that no space set off.
 - [cores-that-are-no-number](cores-that-are-no-number.md): `--cores inf` hung the command.
+- [corrected-date-in-a-struct-is-rebased](corrected-date-in-a-struct-is-rebased.md): `s.born` gave 0001-01-03 for 0001-01-01, if only a timestamp beside it was in Spark's legacy calendar.
 - [cost-of-an-outage-is-not-counted](cost-of-an-outage-is-not-counted.md): What workers cost during an outage of the store was neither reported nor held to `--max-cost`.
 - [crashes-still-ration-groups-into-failing](crashes-still-ration-groups-into-failing.md): One crash of a worker failed a query whose groups each held 8 MB, though it fitted its workers of 256 MiB.
 - [crawling-download-costs-a-healthy-worker](crawling-download-costs-a-healthy-worker.md): On links of 6 Mbit/s, a healthy worker's download could crawl for so long that the worker was replaced.
@@ -279,6 +282,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [library-changes-unseen-in-mid-job](library-changes-unseen-in-mid-job.md): A Python job committed rounds of two versions of a library, if a new copy hid the old one, or if a file with hard links was edited and put back within a round.
 - [lifeline-stops-a-daemons-job](lifeline-stops-a-daemons-job.md): In a script that had closed its standard streams, every call failed as interrupted.
 - [lifetime-ends-in-a-long-outage](lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.
+- [like-counts-a-dotted-capital-twice](like-counts-a-dotted-capital-twice.md): Under `UTF8_LCASE`, `'İzmir' LIKE '_zmir'` was false, unlike in Spark.
 - [limit-makes-every-pair-of-a-join](limit-makes-every-pair-of-a-join.md): A query with `LIMIT 10` did not end, because its join still made every pair.
 - [limit-over-a-lookup-fails-its-count](limit-over-a-lookup-fails-its-count.md): A join of two large tables with `LIMIT` and no `ORDER BY` failed on every try, with "the keys that were looked up stand for N rows, but M have come".
 - [link-claimed-for-a-dead-worker](link-claimed-for-a-dead-worker.md): A live link from a reused address was closed with the dead worker that had had the address, and stayed in the routes.
@@ -354,6 +358,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [node-with-an-old-copy-of-a-declared-input](node-with-an-old-copy-of-a-declared-input.md): A Python program whose steps open their declared files committed a sum of two nights, or of half the files, if one node had an old or empty disk.
 - [notes-change-on-the-way](notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
 - [nothing-judged-the-order-of-syncs](nothing-judged-the-order-of-syncs.md): No test failed if a directory was synced too early, or one of its syncs was left out.
+- [ntz-member-beside-a-legacy-date-fails](ntz-member-beside-a-legacy-date-fails.md): A filter on a struct's old `timestamp_ntz` failed the job if another member was a legacy date.
 - [null-maps-of-an-extension-type-cannot-be-written](null-maps-of-an-extension-type-cannot-be-written.md): A Python program's write raised for a column of maps of UUIDs that were all NULL.
 - [null-member-changes-the-unit](null-member-changes-the-unit.md): A nested column that was all NULL in one file could make another file's timestamps unreadable.
 - [null-member-sets-others-at-odds](null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
@@ -574,6 +579,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [sort-cannot-divide-a-rare-key-of-wide-rows](sort-cannot-divide-a-rare-key-of-wide-rows.md): A spilling sort failed on a key that had few rows but many bytes.
 - [sorted-arrow-table-gets-other-keys](sorted-arrow-table-gets-other-keys.md): A pyarrow table whose named range index was only in pandas' metadata got a column made up from that range, even after its rows had been sorted.
 - [sorted-by-day-loses-its-order](sorted-by-day-loses-its-order.md): A lookup mixed the rows of a sorted table whose first rows did not show the order.
+- [sorted-categories-of-two-files-are-refused](sorted-categories-of-two-files-are-refused.md): `max(grade)` was refused if one file had the categories A < B and another B < C.
 - [sorted-partitioned-query-fails-for-its-files](sorted-partitioned-query-fails-for-its-files.md): A sorted query with thousands of partition values failed for too many small files.
 - [source-not-found-after-a-plain-build](source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
 - [spark-cannot-read-an-iceberg-commit](spark-cannot-read-an-iceberg-commit.md): Spark with Iceberg 1.9 failed on any query of a column that Lockstep had committed in delta encoding.
@@ -636,6 +642,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [sums-in-a-maps-order-are-mixed-up](sums-in-a-maps-order-are-mixed-up.md): A Go step that calls `AllReduce` for each entry of a map adds different counters together, since each rank has its own order, and this cannot be told from a right program.
 - [sums-in-another-order-are-mixed-up](sums-in-another-order-are-mixed-up.md): If ranks make two collectives of the same kind, root and op in different orders, their values are mixed and the job succeeds, which cannot be told from a right program.
 - [table-of-several-categoricals-is-refused](table-of-several-categoricals-is-refused.md): A pyarrow table was refused if its batches had more categories together than their index of 8 bits can number.
+- [table-takes-durations-as-bare-numbers](table-takes-durations-as-bare-numbers.md): Two waits of 7 seconds were committed to one Delta column as 7 and 7,000,000.
 - [table-with-no-columns-spoils-the-output](table-with-no-columns-spoils-the-output.md): One rank's empty data frame made a Python program's whole output unreadable for DuckDB.
 - [table-with-only-nulls-in-a-list-is-refused](table-with-only-nulls-in-a-list-is-refused.md): A pyarrow table was refused if a list's elements, or a member of them, had Arrow's null type.
 - [tables-copied-to-each-node-are-called-changed](tables-copied-to-each-node-are-called-changed.md): A job whose nodes each had a copy of its tables failed, saying falsely that they had changed.
@@ -670,6 +677,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [undeclared-program-that-imports-is-not-resumed](undeclared-program-that-imports-is-not-resumed.md): A failed Python job that declared no inputs and read none lost its saved rounds, because it imported pyarrow to make its output.
 - [unedited-go-program-is-another-job-elsewhere](unedited-go-program-is-another-job-elsewhere.md): The same source was refused as a changed program when it was run from another directory.
 - [unfinished-overwrite-deletes-a-restored-output](unfinished-overwrite-deletes-a-restored-output.md): An `--overwrite` that had failed or was still running deleted an output that was restored meanwhile, even if it was resumed without that flag.
+- [union-with-a-category-loses-the-order](union-with-a-category-loses-the-order.md): The `max` of low < mid < high was `mid` after `UNION ALL SELECT 'low'`.
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
 - [usurped-job-goes-back](usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
