@@ -59,7 +59,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 	var epoch wire.Epoch
 	var start runStart
 	var rewound []string // runs whose workers may know of entries that the log no longer has
-	var heard time.Time
+	var heard, existed time.Time // when the leader last answered, and when there was last a sign of the job
 	for seen := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -67,8 +67,16 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		case <-time.After(standbyInterval):
 		}
 		owner, err := location.ReadOwner(ctx, out)
+		// A mount that is away looks like an emptied location. The leader ends its job if it is that.
+		isGone := errors.Is(err, store.ErrNotFound)
+		if !isGone || log.Leader != nil && leader.call(ctx, &log) == nil {
+			existed = time.Now()
+		}
 		switch {
-		case log.Job != 0 && (errors.Is(err, store.ErrNotFound) || err == nil && owner.Job != log.Job):
+		case isGone && time.Since(existed) < leaderTimeout:
+			seen = time.Now()
+			continue
+		case log.Job != 0 && (isGone || err == nil && owner.Job != log.Job):
 			if owner = location.Reclaim(ctx, out, log.Job); owner == nil {
 				abandon(ctx, out, log.Job)
 				return Config{}, ErrOver
