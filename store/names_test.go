@@ -76,3 +76,16 @@ func TestASharedFolderKeepsItsNameInANewRelease(t *testing.T) {
 		}
 	}
 }
+
+// This shows a known issue, and is expected to fail.
+func TestGapARelativePathBehindLinksCanHaveTwoNames(t *testing.T) {
+	project, link := t.TempDir(), t.TempDir()+"/link"
+	if err := errors.Join(os.Symlink(project, link), os.Symlink(t.TempDir(), project+"/data")); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(link)
+	inAShell := store.Absolute("data")
+	if t.Setenv("PWD", ""); store.Absolute("data") == inAShell {
+		t.Error("this gap has closed, so take it off the known issues")
+	}
+}

@@ -15,3 +15,5 @@ A command that ran in `/app/current` was refused as another job after a deployme
 **Cost.** The links of each relative path are read once more.
 
 **Test.** `TestASharedFolderKeepsItsNameInANewRelease` in `store`.
+
+**What is left.** A path that leads out by a link depends on how its directory was entered, as in 08eb69c1: a scheduler that sets no `PWD` has the kernel's spelling, and so has the Python package. And a release's own folder of links to shared files is named by its release, which 08eb69c1 did not do. Either is refused as another job. No name can serve every case, so the rest needs a comparison of two jobs' tables by their files, and a location knows arguments only as bytes. `TestGapARelativePathBehindLinksCanHaveTwoNames` in `store` shows the first.
