@@ -17,9 +17,10 @@ func (m *Machine) enforceLimits() (failed bool) {
 	if m.phase == over || m.saving != nil && m.appending && m.now-m.entry.since <= slowEntry {
 		return false
 	}
-	if most := cmp.Or(m.config.MaxRows, m.log.Plan.MaxRows); most > 0 && m.phase == running && m.rowsOut() > most {
-		m.fail(fmt.Sprintf("the job was stopped, since its output has passed %s rows: if that is meant, raise --max-rows, and it resumes", humanize.Comma(most)))
-	} else if err := m.config.checkCost(m.usage); err != nil {
+	if m.phase == running && m.enforceMaxRows(m.rowsOut) {
+		return true
+	}
+	if err := m.config.checkCost(m.usage); err != nil {
 		m.fail(err.Error())
 	}
 	return m.phase == over
@@ -33,23 +34,26 @@ func (c Config) checkCost(used func() report.Usage) error {
 	return nil
 }
 
-// rowsOut returns a number of rows that the output is sure to reach.
-func (m *Machine) rowsOut() (rows int64) {
-	add := func(files []joblog.File) {
-		for _, f := range files {
-			rows += f.Rows
-		}
+// enforceMaxRows is enforceLimits for a count of rows, which is not made if there is no limit.
+func (m *Machine) enforceMaxRows(rows func() int64) (failed bool) {
+	most := cmp.Or(m.config.MaxRows, m.log.Plan.MaxRows)
+	if failed = most > 0 && rows() > most; failed {
+		m.fail(fmt.Sprintf("the job was stopped, since its output has passed %s rows: if that is meant, raise --max-rows, and it resumes", humanize.Comma(most)))
 	}
-	for _, round := range m.log.Rounds {
-		for rank := range round.Checkpoints {
-			add(round.FilesOf(rank))
-		}
-	}
+	return failed
+}
+
+// rowsOut returns the rows of the saved rounds, and those that the steps say are on their way to the output.
+// The files of this round do not count yet, since the next plan may discard them.
+func (m *Machine) rowsOut() int64 {
+	rows := m.log.RowsAfter(&joblog.Save{}, &joblog.Plan{})
 	for r, c := range m.checkpoints {
-		if c != nil {
-			add(c.Files)
-		} else if s := &m.ranks[r]; s.heartbeatAttempt == m.log.Attempt {
+		switch s := &m.ranks[r]; {
+		case s.heartbeatAttempt != m.log.Attempt:
+		case c == nil:
 			rows += s.heartbeat.RowsOut
+		default: // It may have given some up.
+			rows += min(s.heartbeat.RowsOut, joblog.RowsOf(c.Files))
 		}
 	}
 	return rows

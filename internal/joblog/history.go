@@ -73,6 +73,27 @@ func (s SavedRound) discards(f File) bool {
 	return found || s.void
 }
 
+// RowsAfter returns how many rows the output would have once a round is saved with the next plan.
+func (h *History) RowsAfter(save *Save, next *Plan) (rows int64) {
+	for i, round := range append(slices.Clip(h.Rounds), SavedRound{Save: save, discarded: next.Discard}) {
+		if next.DiscardAll && i >= next.SparedRounds {
+			break
+		}
+		for rank := range round.Checkpoints {
+			rows += RowsOf(round.FilesOf(rank))
+		}
+	}
+	return rows
+}
+
+// RowsOf adds up the rows of some files.
+func RowsOf(files []File) (rows int64) {
+	for _, f := range files {
+		rows += f.Rows
+	}
+	return rows
+}
+
 // Next returns the number of the next entry.
 func (h *History) Next() uint32 { return uint32(len(h.Entries)) + 1 }
 
