@@ -58,7 +58,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 	var config Config // of the takeover in this epoch
 	var epoch wire.Epoch
 	var start runStart
-	var rewound []string // runs whose workers may know of entries that the log no longer has
+	var rewound []string         // runs whose workers may know of entries that the log no longer has
 	var heard, existed time.Time // when the leader last answered, and when there was last a sign of the job
 	for seen := time.Now(); ; {
 		select {
