@@ -34,6 +34,11 @@ func (n *Node) indivisible() bool {
 	return n.Gather != nil && n.Gather.Operator.Merge != nil && len(n.Gather.Operator.Merge.Groups) == 0
 }
 
+// FootprintOf returns that of a set which would be divided into so many pieces.
+func (r Room) FootprintOf(pieces int) float64 {
+	return (float64(pieces) - 0.5) * divideTo * r.Bytes * float64(r.Ranks)
+}
+
 // divide rewrites a node whose set does not fit.
 func (c *cutter) divide(n *Node) error {
 	pieces := max(int(math.Ceil(min(c.load(n)/divideTo, math.MaxInt32))), 2)

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/plan/planner"
 	"lockstep/internal/engine/plan/prepare"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/exactjson"
 )
 
@@ -190,4 +191,38 @@ func TestASortDrawsItsSamplesAgainIfAJoinGivesFarMoreRowsThanExpected(t *testing
 	if w.expect(want, len(want)); samples == 0 || samples > heavy*heavy/10 {
 		t.Errorf("every rank has held %v samples", samples)
 	}
+}
+
+// decidesWholeTable reports whether a round writes any bucket of a set that has all rows of an input.
+func decidesWholeTable(task *plan.Task) bool {
+	writes := func(w plan.Work) bool { return w.Action == plan.Deciding && w.Stage != plan.NoStage }
+	return slices.ContainsFunc(task.Work, writes) && task.Query.Tables[skew.Build].URL != "the rows of an earlier step"
+}
+
+func TestASetIsDividedIfOneOfItsBucketsOutlastsAWorker(t *testing.T) {
+	t.Run("sort", func(t *testing.T) {
+		eachExchange(t, func(w *world) {
+			want := w.facts().rows
+			slices.Reverse(want)
+			w.ask("SELECT * FROM a ORDER BY n0 DESC")
+			w.runOnlyWhatFits(false, decidesWholeTable)
+			w.expect(want, len(want))
+		})
+	})
+	t.Run("groups", func(t *testing.T) {
+		eachExchange(t, func(w *world) {
+			want := w.facts().rows
+			w.ask("SELECT DISTINCT * FROM a")
+			w.runOnlyWhatFits(false, decidesWholeTable)
+			w.expect(want, 0)
+		})
+	})
+	t.Run("unmatched rows", func(t *testing.T) {
+		eachExchange(t, func(w *world) {
+			pairs, alone := w.factsAndKeys()
+			w.ask("SELECT a.n0, b.n0 AS k FROM a RIGHT JOIN b ON a.n1 = b.n0")
+			w.runOnlyWhatFits(false, decidesWholeTable)
+			w.expect(append(pairs, alone...), 0)
+		})
+	})
 }

@@ -316,7 +316,7 @@ const (
 func (p *step) rounds(w work) int {
 	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
 	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
-	lives := p.Pace.Slowdown / p.aim(w.phase)
+	lives := p.Pace.Slowdown * (1 + p.Pace.ForWaves) / p.aim(w.phase)
 	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
 	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.job.MinRounds == 0 || p.tables[skew.Probe].Spooled || !w.phase.reads(skew.Probe) {

@@ -157,8 +157,12 @@ func (p *step) hasRoomFor(w work) bool {
 	if p.LargeWaves {
 		lookup = p.firstLookupRoom()
 	}
+	// The answers for heavy keys are as large in any wave. Beside those, so small a part of the room is not worth more waves.
+	const negligible = 1.0 / 16
+	heavy := p.answers(1) * (p.Sides[skew.Build].RowBytes + index.KeyBytes)
+	fits := 2*need <= float64(lookup) || need-heavy <= negligible*float64(lookup)
 	return w.waves >= mostWaves || rows <= 1 || (p.WaveRows == 0 || rows <= p.WaveRows) &&
-		2*need <= float64(lookup) && (2*rows*probe.table.Stored <= float64(prefetch) || !p.tables[skew.Probe].prefetches() || w.waves >= mostWavesToPrefetch)
+		fits && (2*rows*probe.table.Stored <= float64(prefetch) || !p.tables[skew.Probe].prefetches() || w.waves >= mostWavesToPrefetch)
 }
 
 // matchers returns how many goroutines are worth putting on some work. Each

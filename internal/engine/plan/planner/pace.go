@@ -34,7 +34,9 @@ type pace struct {
 	Loading float64
 	// Planned is the seconds of work that the cost function gave the round last planned.
 	Planned float64
-	// Slowdown is the real seconds for each of those.
+	// ForWaves is what its waves added to those, as a part of what one wave would have taken.
+	ForWaves float64
+	// Slowdown is the real seconds for each of the Planned.
 	Slowdown float64
 	// Halvings is how far rounds have shrunk since one last met its aim, and Overruns the tries at this one that outlasted their workers.
 	Halvings, Overruns float64

@@ -77,7 +77,7 @@ func (p *step) replan() {
 		p.SmallSample = p.SmallSample || p.Phase == sampling
 		p.Progress.Overran()
 	case s.Memory < s.Plan.Memory, p.WasViaStore != p.viaStore(), p.Phase == undoing: // which says nothing of the pace
-	case p.Phase != sampling && p.giveUpBroadcast():
+	case p.Phase != sampling && p.giveUpForTime():
 	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Dealt.HasNewRows():
 		p.Progress.Overran()
 	case p.Phase != sampling:
@@ -94,12 +94,29 @@ func (p *step) replan() {
 	}
 }
 
-// giveUpBroadcast counts a round that was too long, and reports whether the step is given up for that. Each new worker reads all of a
-// broadcast, however few rows it is given. So once fewer rows have not helped, the largest goes if it has more bytes than those.
-func (p *step) giveUpBroadcast() bool {
-	if p.Overruns++; p.Overruns < 2 {
+// giveUpForTime counts a round that was too long, and reports whether the step is given up for that.
+func (p *step) giveUpForTime() bool {
+	const lastButOne = 3 // of a round's tries
+	p.Overruns++
+	return p.Overruns > 1 && p.giveUpBroadcast() || p.Overruns >= lastButOne && p.giveUpBuckets()
+}
+
+// giveUpBuckets divides the step's set, as if for want of memory, if a round that only writes a few of its buckets is too long. No round can have less than one.
+func (p *step) giveUpBuckets() bool {
+	const pieces = 8
+	work := p.Progress.Dealt.Work
+	if len(work) != 1 || work[0].Action != plan.Deciding || p.spec.Load == nil || p.Sides[skew.Build].Rows <= int64(p.Progress.Set.Buckets) {
 		return false
 	}
+	if merge := p.spec.Loaded[0].Merge; merge == nil || len(merge.Groups) > 0 {
+		p.GivesUp = &flow.Shortage{Set: flow.Own, Footprint: p.job.room().FootprintOf(pieces)}
+	}
+	return p.GivesUp != nil
+}
+
+// giveUpBroadcast is for when fewer rows have not helped. Each new worker reads all of a
+// broadcast, however few rows it is given. So the largest goes if it has more bytes than those.
+func (p *step) giveUpBroadcast() bool {
 	largest := max(p.Reads, plan.MiB)
 	for id, set := range p.spec.Sets {
 		if t := p.tables[id]; set.Whole != nil && set.Key != nil && float64(t.Rows)*t.Stored > largest {

@@ -292,7 +292,10 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 		return nil, err
 	}
 	round.Takes, p.Modelled = duration(p.loading(p.Phase)+p.Pace.Planned*p.Pace.Slowdown), p.takes(w).Seconds()
-	p.Reads = p.storedBytes(w)
+	p.Reads, p.Pace.ForWaves = p.storedBytes(w), 0
+	if inOne := p.workSeconds(all.part(rounds)); p.Pace.Planned > inOne {
+		p.Pace.ForWaves = p.Pace.Planned/inOne - 1
+	}
 	// The pace is that of the slowest rank, which must not be the measure of its own lateness.
 	task.Takes = min(round.Takes, duration(firstSlowdown*(p.loadingPartition()+p.Pace.Planned)))
 	// Through the store nobody can do a slow worker's work. In a longer round, the others would die before its successor had caught up.
