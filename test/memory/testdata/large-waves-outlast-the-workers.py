@@ -1,6 +1,4 @@
-"""A lookup has a heavy key, a row of 9 MB and a partition that is built again, on workers that live for 4 s. It should finish.
-Its large waves, or the spill that follows, can outlast the workers, and a shuffle of a part cannot carry the row (step.shrinkWaves, internal/engine/plan/planner/results.go).
-"""
+"""A lookup has a heavy key, a row of 9 MB and a partition that is built again, on workers that live for 4 s. It must finish."""
 import duckdb
 from case import *
 
@@ -12,8 +10,6 @@ duckdb.sql(f"""COPY (SELECT CASE WHEN i % 400000 BETWEEN 300000 AND 359999 THEN 
     FROM range(800000) t(i)) TO '{TMP}/r.parquet' (ROW_GROUP_SIZE 400000)""")
 done = lockstep("join", "--left", TMP / "l.parquet", "--right", TMP / "r.parquet", "--on", "k", "--out", TMP / "out", "--plan", "lookup",
                 "--workers", 2, "--memory", "256MiB", "--lifetime", "4s", "--right-where", "t >= 150000", "--round-timeout", "30s")
-if "row that is too large" in done.said or "outlasted its workers" in done.said:
+if done.returncode or not holds(TMP / "out", f"FROM '{TMP}/l.parquet' JOIN '{TMP}/r.parquet' USING (k) WHERE t >= 150000"):
     bug(f"status {done.returncode}: {done.said}")
-if done.returncode:
-    cannot(done.said)
-held("it is committed")
+held()

@@ -1,9 +1,4 @@
-"""P32, P33. A GROUP BY has three groups, each with strings of megabytes.
-It fits its workers. After one crash (SIGABRT, nothing to do with memory) the job fails with "it has a row that is too large ...: give the workers more memory",
-about an object of its own state, and so does the same command with no fault. Control: the query without a crash.
-Cause: under the ration the groups overflow and are spilled. The spilled row of a group is too large to be read back, which fails in a worker.
-withRation (planner/smaller.go) raises the ration only for a flow.ErrNoRoom of the planner.
-"""
+"""A GROUP BY has three groups with strings of megabytes, and fits its workers. It must also finish after crashes, which have it planned for less memory."""
 from case import *
 from _rounds import Job
 import signal
