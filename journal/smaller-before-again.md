@@ -9,7 +9,7 @@ Only a round's new rows and its open passes could shrink, and only for time.
 
 | The round | Then |
 |---|---|
-| Outlasts a worker | It gets fewer new rows, fewer buckets of an open pass, fewer morsels to tell and fewer buckets to decide. At the second time, a broadcast that is larger than its rows is given up |
+| Outlasts a worker | It gets fewer new rows, fewer buckets of an open pass, fewer morsels to tell and fewer buckets to decide. At the second time, a broadcast that is larger than its rows is given up. At the third, a set whose buckets it writes is divided |
 | Ends a worker's process | It gets fewer buckets and morsels likewise. The rest of the job is planned for half of the workers' memory, then for a quarter, and never for less than 64 MiB |
 
 Less memory takes the path that a resume on smaller workers already had: smaller buffers and rounds, and a spill if the sets no longer fit. The limits at which a job fails, such as the largest row, still go by the real memory. If a set cannot be divided, [the ration grows again](bugs/one-crash-rations-a-job-into-failing.md).
@@ -35,4 +35,4 @@ A crash now redoes the round on all ranks, where others would have taken over th
 
 ## Tests
 
-`TestARoundThatEndsItsWorkersIsPlannedAgainBeforeEachTry` and `TestAJobWhoseWorkersAreKilledGoesOnWithLessOfTheirMemory`.
+`TestARoundThatEndsItsWorkersIsPlannedAgainBeforeEachTry` and `TestAJobWhoseWorkersAreKilledGoesOnWithLessOfTheirMemory`. Those kill no worker. The jobs in [test/memory](../test/memory/testdata) would, and `make memory` runs them.

@@ -12,7 +12,21 @@ A query with `id IN (j + 0, j + 3, ...)` of 60,000 items killed three workers of
 
 **Cost.** Literals in lists of under 256 items now count too, so a small worker refuses over 500 such lists in one clause. One long list is not affected.
 
-**Open.** The limit is an estimate. 11,900 items like `j*j*j*j + 7` are just under it, and still kill such a worker: [a script](../../test/known/testdata/slow/clause-near-its-limit-kills-small-workers.py) shows it.
-We raised the weights three times. Raising them further would refuse clauses that run, so the kernels should reserve their memory instead.
-
 **Test.** `TestWhatAListComputesCountsAmongTheTermsOfItsClause`.
+
+## Clauses just under the limit
+
+11,900 items like `j*j*j*j + 7` were just under the limit, and still killed such a worker. We had raised the weights three times by guessing. This time we measured eleven kinds of clause.
+Most took about 850 bytes a term, where we had reckoned with 700, and a worker has about 600. A list of two literals took 21 KB, for its hash table.
+
+**Fix.** Nodes are smaller: 360 to 660 bytes a term. A column or a constant keeps one vector fewer, the operands of an `OR` share one, and a worker has one node for each column. In a large tree, a hash table is only as large as its list needs.
+The limit is a fifth lower, and now counts the clauses that a worker runs together. Items of lists count less, so the lists that had run are still accepted.
+
+**Wrong guesses.** Two clauses of about 130,000 terms seemed to run, but the files' statistics had ruled out all rows. An `OR` of string comparisons still killed workers after we gave it fewer rows at a time.
+Each comparison had its own cache for a dictionary's entries, which our measurement had missed, since it did not run the clause as a filter. A tree now has at most 64 such caches.
+
+**Filters of a join.** Their long lists are packed too. A list of 65,000 items on each side, which is as long as a command line allows, killed no worker of 128 MiB before that.
+
+**Cost.** Clauses of 104,858 to 131,072 terms are now refused on 128 MiB. A clause with over 64 separate functions of dictionary columns computes the rest for each row.
+
+**Test.** `TestNoKindOfClauseTakesMuchMemoryForItsTerms`. `make memory` runs [four clauses at the limit](../../test/memory/testdata/clause-near-its-limit-kills-small-workers.py) on real workers.

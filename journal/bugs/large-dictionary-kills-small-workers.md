@@ -1,4 +1,4 @@
-# A dictionary page of tens of megabytes killed small workers, and now and then still does
+# A dictionary page of tens of megabytes killed small workers
 
 **How it showed.** An independent tester found that a join was refused on four workers of 192 MiB with "use at least 5 workers", and then failed on five in four runs of four,
 with 22 to 31 kills for memory. DuckDB had written the smaller table with dictionary pages of 59 MB. Of 136 drawn joins on workers of 128 to 256 MiB, six had kills.
@@ -17,8 +17,8 @@ On a loaded machine the tester's job then ended in nine runs of twelve, and in f
 
 **Cost.** None was measured. A damaged header can make a worker allocate as much as a sound page might take.
 
-**Open.** The second cause. Six workers of 192 MiB were killed too, and four of 256 MiB were not in six runs, though they were for the tester on a like table.
-`large-dictionary-kills-small-workers.py` in test/known shows a kill in about half of its runs.
+**What that left.** The second cause. Six workers of 192 MiB were killed too, and four of 256 MiB were not in six runs, though they were for the tester on a like table.
+A script showed a kill in about half of its runs.
 A footer does not give a dictionary's expanded size, and counting a whole column for it would refuse jobs that are exact now.
 The reader could expand the dictionary as a stream and keep only the entries that its rows use. That was not tried.
 
@@ -32,3 +32,12 @@ After [the fix for many partitions](many-partitions-kill-workers.md) it had no k
 **With spilling.** A page beyond a reader's room now counts against the set that it fills, so the step spills. On a loaded machine the tester's job had failed in two runs of four,
 and then failed in one of twelve, with kills in three. A pool also kept a freed page from other cores, which took a second one. A buffer of 32 MiB or more
 is now passed on by one weak pointer. With both, none of eight runs failed, and two had kills. With those pages in the larger table, kills went from four runs of four to none of four. The cause of the rest was not found.
+
+**Garbage.** A cause that fits showed with [long strings](long-computed-strings-kill-small-workers.md). Go collects in the background, so a large buffer can be filled while the one that it replaces is still there.
+Before a buffer of 2 MiB or more would pass Go's limit, garbage is now collected at once. `TestGarbageIsGoneBeforeALargeBufferWouldPassTheLimit` fails without that. It costs a collection or two, and only near the limit.
+
+We could not show that this was the rest, because the kills no longer came. The tester's job had none in 15 runs before the change, and none in 15 after. Its highest peak fell from 179 MiB to 172, of 192.
+Ten other joins had nearly the largest pages that a reader takes, beside nearly full partitions, with no kill before or after. Their highest peak on 256 MiB fell from 234 to 225, and stayed at 119 on 128 MiB.
+Four full joins whose last tenth of rows was 150 times as wide had no kill either.
+
+Pages of version 2 or with a checksum are also expanded whole, and count against the same room. `make memory` runs [a join with each of the three](../../test/memory/testdata/large-pages-kill-small-workers.py). Hadoop's LZ4 takes the same path, and was not run.

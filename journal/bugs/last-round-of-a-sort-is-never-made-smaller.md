@@ -13,7 +13,19 @@ A new worker loads only the buckets that it is to decide.
 
 **Rejected.** Halving once at each overrun, as open passes did, never gets to one bucket in a round's four tries. Open passes now shrink in the same steps.
 
-**Cost.** A lifetime for each overrun, and a worker's set is then saved. One bucket that outlasts a life still fails the job.
-`one-bucket-outlasts-its-worker.py` in `test/known` shows that.
+**Cost.** A lifetime for each overrun, and a worker's set is then saved.
 
 **Test.** `TestASortThatOutlastsItsWorkersIsWrittenInSeveralRoundsAndInOrder`, and the two after it for groups and for unmatched rows.
+
+## One bucket
+
+One bucket that outlasted a life still failed the job, since no round can have less.
+
+**Fix.** At the third overrun of such a round the step is given up, and its set is divided into eight, as if it did not fit in memory. Each part has as many buckets as the whole had. A small sort that one rank was to do is spread over all.
+A set with no more rows than buckets is not divided, so a hopeless job still ends.
+
+**Rejected.** Spooling the sorted rows, and writing them in a later step. That helps only if the rows grow after the sort.
+
+**Cost.** What the step has written is written again, and each part can lose a life or two before its rounds are small enough. A job in which one bucket fits a life, and two do not, is now divided too.
+
+**Test.** `TestASetIsDividedIfOneOfItsBucketsOutlastsAWorker`. `make memory` runs [such a sort](../../test/memory/testdata/one-bucket-outlasts-its-worker.py).

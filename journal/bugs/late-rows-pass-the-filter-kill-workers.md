@@ -43,9 +43,17 @@ the workers, and the shuffle then failed for the row of 9 MB. Now the try forget
 It also comes before the shuffle if the smallest waves were too slow (`TestLargeWavesAreTriedIfTheSmallestOutlastALife`). With zstd and lives of 5 s or more, the job finishes in about 17 s, against 4 s at 2c1eaeef.
 A lookup that can never fit may take two more rounds, or one more lifetime, before it shuffles, and more waves use memory that the partition may be using.
 
-**Open.** If large waves outlast the workers too, the shuffle still fails for such a row. Another tester showed that with lives of 4 s, and with gzip and lives of 15 s, or 60 s under the model of AWS. All three jobs finished at 2c1eaeef.
-`large-waves-outlast-the-workers.py` in `test/known` shows it. More `--memory` resumes such a job. The fix stays, since the bug that it mends needs only a filter, and no heavy key, large row or short life.
+**What that left.** If large waves outlasted the workers too, the shuffle still failed for such a row. Another tester showed that with lives of 4 s, and with gzip and lives of 15 s, or 60 s under the model of AWS. All three jobs finished at 2c1eaeef.
+More `--memory` resumes such a job. The fix stays, since the bug that it mends needs only a filter, and no heavy key, large row or short life.
 
 **Rejected.** Counting the passing rows again before every job with a filter mends only one reason for a low estimate, and would refuse jobs that fit without the planner's margin.
 
 **Since spilling.** Large waves are gone, and such a lookup is [spilled](../planning-steps.md), not shuffled. With lives of 4 s on a busy machine the script's job finished in two runs of three, as it did before. In the third a round outlasted its workers four times.
+
+**Why a round outlasted them four times.** We had blamed the spill. Printing the plans showed that the round was hardly made smaller: its tries had 500,000 rows three times, and then 333,333, always in 64 waves.
+
+- The pace was measured against a round's cost with its waves, and the rounds were counted as if each had one. Now both have the waves.
+- The answers for heavy keys are expected in every wave, so no wave ever seemed small enough, and any round got the most. Waves now stop shrinking once all else takes a sixteenth of their room.
+
+The job then finished, in about a minute on a very busy machine. A spilled row that is too large to send [is no longer shuffled](crashes-still-ration-groups-into-failing.md) either.
+`TestALookupWithManySmallWavesGetsFewerRowsAndWavesAtEachOverrun` shows it, and `make memory` runs [the job](../../test/memory/testdata/large-waves-outlast-the-workers.py).
