@@ -292,10 +292,11 @@ simulate:
 kinds: $(VENV)/pytest
 	cd test && $(GO_TEST) ./endtoend -run TestKindsOfJoin -every-kind -seeds 4 $(FLAGS)
 
-# Tables that are hard on a worker's memory, by both plans: see journal/details-join.md.
+# Tables that are hard on a worker's memory, by both plans: see journal/details-join.md. Then the jobs that once killed or outlasted real workers.
 .PHONY: memory
-memory:
+memory: $(VENV)/pytest $(VENV)/versitygw
 	cd test && $(GO_TEST) ./endtoend -run TestNoWorkerIsKilledForItsMemory -parallel 2 -all-shapes
+	cd test && $(GO_TEST) ./memory -parallel 3 -scripts '*'
 
 # Every kind of join under faults, on tables of ten times the workers' memory: up to an hour.
 .PHONY: spilling

@@ -701,6 +701,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [void-claim-comes-to-count-and-hides-a-job](void-claim-comes-to-count-and-hides-a-job.md): Two late claims could hide a refused job that had gone on, which then removed files under `_SUCCESS`.
 - [waiting-hides-a-hang](waiting-hides-a-hang.md): A Python thread that was stuck in `r.write` was never found to hang.
 - [waiting-thread-loses-its-own-file](waiting-thread-loses-its-own-file.md): A Python thread that was no daemon was ended before it made its file, with status 0.
+- [wide-bounds-are-not-counted](wide-bounds-are-not-counted.md): The index of a range join kept a copy of every bound that does not fit 64 bits, outside any budget.
 - [wide-decimal-becomes-a-blob-in-a-union](wide-decimal-becomes-a-blob-in-a-union.md): DuckDB read a decimal of more than 38 digits as a `BLOB` once it had gone through `UNION ALL` or `CASE`.
 - [wide-keys-overflow-four-times](wide-keys-overflow-four-times.md): A job with many keys that were heavy in bytes failed at its fourth build.
 - [wide-rows-kill-workers-that-fill-by-pull](wide-rows-kill-workers-that-fill-by-pull.md): Workers of 128 MiB were killed in a second build, since a finished round's handler kept its tables.

@@ -28,9 +28,6 @@ const (
 
 // byChance are the slow scripts that show their bug in some runs only.
 var byChance = map[string]bool{
-	"crashes-still-ration-groups-into-failing.py":   true,
-	"large-dictionary-kills-small-workers.py":       true,
-	"large-waves-outlast-the-workers.py":            true,
 	"queued-data-starves-the-control-connection.py": true,
 }
 
