@@ -329,6 +329,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [matrix-uses-up-spare-capacity](matrix-uses-up-spare-capacity.md): A matrix in a note took the capacity of the slices after it.
 - [max-cost-does-not-stop-a-recheck](max-cost-does-not-stop-a-recheck.md): Workers that read the output back after the commit ran on past `--max-cost`, and the job was reported as a success.
 - [max-cost-forgotten-in-a-takeover](max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
+- [max-rows-counts-discarded-files](max-rows-counts-discarded-files.md): A Go program was stopped for the rows of files that its next plan would have discarded.
 - [max-rows-refuses-a-small-join](max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
 - [max-with-nan](max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
 - [mesh-is-never-noted-after-an-early-death](mesh-is-never-noted-after-an-early-death.md): If a worker died at the start, no worker recorded that the mesh was complete.
@@ -596,6 +597,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [stalled-success-outlives-a-rollback](stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
 - [stalled-upload-never-makes-a-rank-late](stalled-upload-never-makes-a-rank-late.md): A rank whose last upload the store never answered did not leave its rows, and held its round up for 93 s.
 - [standby-advertises-a-host-with-no-port](standby-advertises-a-host-with-no-port.md): A standby with `LOCKSTEP_ADVERTISE=HOST` and no `--listen` took over at an address that no worker could dial.
+- [standby-ends-when-its-mount-is-away](standby-ends-when-its-mount-is-away.md): A standby said that its job had ended, and exited with 0, if the output's mount was away for one look.
 - [standby-finds-its-port-taken-too-late](standby-finds-its-port-taken-too-late.md): A standby whose port was taken exited at the moment that it was needed.
 - [standby-in-another-directory-fails-a-program](standby-in-another-directory-fails-a-program.md): A standby that took over a Python job with a relative input ended it, saying that the input had no files or had changed.
 - [standby-miscounts-the-gap](standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
