@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -131,15 +130,6 @@ func (f *Found) sweep(ctx context.Context, check func(context.Context) error) er
 	if err != nil {
 		return err
 	}
-	if f.Overwrite {
-		jobs := map[wire.Job]bool{f.Job: true}
-		for _, o := range c.objects {
-			jobs[joblog.JobOf(o.Key)] = true
-		}
-		delete(jobs, 0)
-		maps.Copy(jobs, f.overwrites) // Their files were spared, and may yet appear.
-		f.swept = slices.Sorted(maps.Keys(jobs))
-	}
 	others := c.besides(f.Job, nil)
 	// A job that was publishing when its location was emptied may have left
 	// a _SUCCESS over none of its files. That is no output to keep.
@@ -147,7 +137,7 @@ func (f *Found) sweep(ctx context.Context, check func(context.Context) error) er
 	if remnant {
 		others = slices.DeleteFunc(others, isSuccess)
 	}
-	refused := c.admit(ctx, f.Claim, others)
+	refused := cmp.Or(c.admit(ctx, f.Claim, others), f.noteReplaced(c))
 	if refused != nil {
 		return cmp.Or(check(ctx), refused)
 	}

@@ -49,6 +49,7 @@ type Found struct {
 	passesOver bool              // a job that has a claim and has not begun
 	overwrites map[wire.Job]bool // the earlier jobs whose logs are in the location
 	swept      []wire.Job        // for Takeover.Replaces
+	listed     map[wire.Job]bool // the jobs that were in the location before a new one was planned
 	// These are set for a new job that overwrites, if its command's time is known.
 	replaces       *contents
 	given          time.Time
@@ -110,7 +111,7 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	if err := cmp.Or(sub.checkNotRead(s, earlier), checkNoLinkStays(ctx, s, earlier), c.checkNoOtherRelease(ctx, o.Claim)); err != nil {
 		return nil, err
 	}
-	found = &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, overwrites: c.overwrittenBy(o)}
+	found = &Found{Owner: o, Log: &joblog.History{Job: o.Job}, unclaimed: true, overwrites: c.overwrittenBy(o), listed: c.jobs()}
 	if !sub.Overwrite && owner != nil {
 		_, err := owner.standing(ctx)
 		found.passesOver = !errors.Is(err, store.ErrNotFound) && !errors.Is(err, errDamaged)

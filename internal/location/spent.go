@@ -3,9 +3,11 @@ package location
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/store"
 )
@@ -54,6 +56,32 @@ func (o *Owner) checkNotRestored(ctx context.Context, log *joblog.History, other
 	spent := o.Claim
 	spent.Overwrite = false
 	return c.admit(ctx, spent, slices.DeleteFunc(c.besides(o.Job, nil), func(x store.Object) bool { return !listed[x] || joblog.JobOf(x.Key) == o.Job }))
+}
+
+// jobs returns those that anything in the location is named for.
+func (c *contents) jobs() map[wire.Job]bool {
+	jobs := map[wire.Job]bool{c.success.Job: true}
+	for _, o := range c.objects {
+		jobs[joblog.JobOf(o.Key)] = true
+	}
+	delete(jobs, 0)
+	return jobs
+}
+
+// noteReplaced fixes the jobs that an overwrite may replace, by what its sweep has found. Until then a job whose
+// location was emptied can still add some files or its _SUCCESS, but a whole output that has come was restored.
+func (f *Found) noteReplaced(c *contents) error {
+	if !f.Overwrite {
+		return nil
+	}
+	if f.listed != nil && !f.listed[c.success.Job] && len(c.success.Files) > 0 && c.whole() {
+		return refusal("an output was restored in %s after this command began: to replace that too, run the command again", f.Store.URL(""))
+	}
+	jobs := c.jobs()
+	jobs[f.Job] = true
+	maps.Copy(jobs, f.overwrites) // Their files were spared, and may yet appear.
+	f.swept = slices.Sorted(maps.Keys(jobs))
+	return nil
 }
 
 // cameLater reports whether any of objects is of a job that was not in the location when log began. An earlier release's does not say.

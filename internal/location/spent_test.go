@@ -107,3 +107,19 @@ func TestAnUnfinishedOverwriteLeavesARestoredOutputAlone(t *testing.T) {
 		w.finish("wednesday", true)
 	})
 }
+
+func TestAnOutputThatIsRestoredWhileAnOverwritePlansStays(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.finish("monday", false)
+		restore := w.backUp()
+		w.finish("tuesday", true)
+		found, err := location.Submit(w.Context(), w.store, submission("wednesday", true))
+		noError(w.T, err)
+		restore()
+		if err := found.Begin(w.Context(), noPlan); err == nil || !strings.Contains(err.Error(), "restored") {
+			w.violate("it has begun with %v", err)
+		}
+		w.also = nil
+		w.finish("wednesday", true)
+	})
+}

@@ -10,6 +10,8 @@ An `--overwrite` that had failed or was still running deleted an output that was
 
 We first meant to name them in the claim. But that is written before the sweep, and until the sweep a job whose location was emptied can still publish files, which an overwrite must remove.
 
+That left a restore while the job plans, between its first listing and the sweep. So the sweep refuses the job if a whole output has come since that listing.
+
 **Cost.** No request.
 
-**Test.** `TestAnUnfinishedOverwriteLeavesARestoredOutputAlone` in `internal/location`.
+**Test.** `TestAnUnfinishedOverwriteLeavesARestoredOutputAlone` and `TestAnOutputThatIsRestoredWhileAnOverwritePlansStays` in `internal/location`.
