@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-func TestAJobWaitsAMinuteForRoomInADirectory(t *testing.T) {
-	for fullFor, want := range map[time.Duration]error{retryTimeout / 2: nil, 2 * retryTimeout: syscall.ENOSPC} {
+func TestAJobWaitsForRoomInADirectory(t *testing.T) {
+	for fullFor, want := range map[time.Duration]error{roomTimeout / 2: nil, 2 * roomTimeout: syscall.ENOSPC} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, d := WithPatience(t.Context(), jobsPatience), directory{client: NewClient(Limits{}), root: t.TempDir()}
 			u, err := d.Stage(ctx, "k")

@@ -21,7 +21,7 @@ type patienceKey struct{}
 
 // WithPatience returns a context in which calls to S3 go on trying for so long, if that is more than a minute. That does
 // not hold for a full disk, nor before S3 has first answered the Client: a wrong endpoint looks like an outage.
-// In such a context, writes to a directory on a full disk go on trying for a minute.
+// In such a context, writes to a directory on a full disk go on trying for ten seconds.
 func WithPatience(ctx context.Context, patience time.Duration) context.Context {
 	return context.WithValue(ctx, patienceKey{}, patience)
 }
@@ -125,7 +125,11 @@ func (c *Client) diagnosing(ctx context.Context, operation func(context.Context)
 	}
 }
 
-// whenRoom is withFile for a write that can be repeated. A patient caller waits a minute for room, as it does on S3.
+// roomTimeout is short enough for a job on a full disk to end in about a minute. Each writer that gives up frees
+// room for the others, so several of these waits follow one another.
+const roomTimeout = retryTimeout / 6
+
+// whenRoom is withFile for a write that can be repeated. A patient caller waits for room.
 func (c *Client) whenRoom(ctx context.Context, write func() error) error {
 	_, isPatient := ctx.Value(patienceKey{}).(time.Duration)
 	var since time.Time
@@ -133,7 +137,7 @@ func (c *Client) whenRoom(ctx context.Context, write func() error) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := c.withFile(ctx, &c.writes, write)
 		isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-		if since = cmp.Or(since, time.Now()); !isFull || !isPatient || time.Since(since) > retryTimeout {
+		if since = cmp.Or(since, time.Now()); !isFull || !isPatient || time.Since(since) > roomTimeout {
 			return err
 		}
 		c.contact.failing.Store(&since, failure{since, serverError{err}})

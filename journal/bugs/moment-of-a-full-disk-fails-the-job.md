@@ -6,11 +6,13 @@ A job failed at once if its output directory had no room for two seconds, where 
 
 **Cause.** Only requests to S3 were tried again. In a directory each rank's step failed, or the log's next entry.
 
-**Fix.** A job's write to a directory is repeated for a minute while the disk or the quota is full, and the progress line says so. Each try writes its bytes anew before it syncs them.
+**Fix.** A job's write to a directory is repeated for 10 s while the disk or the quota is full, and the progress line says so. Each try writes its bytes anew before it syncs them.
 
-**Not built.** Other errors of a directory, such as `EIO`, are not tried again. A second `fsync` can succeed although the first has lost data, and a bad sector would cost a minute for each read.
+**A try that failed.** At first each write got the whole minute. A job on a disk that stayed full had then not ended after 70 s, though it is promised to in about a minute. Its writers give up in turn, and the log's entry waits too.
+
+**Not built.** Other errors of a directory, such as `EIO`, are not tried again. A second `fsync` can succeed although the first has lost data, and a bad sector would cost that wait for each read.
 If most ranks meet one, the job still fails and resumes: `TestGapADirectorysPassingIOErrorIsNotTriedAgain`. A mount that is stale or has become read-only [costs only the worker](one-host-without-its-mount-ends-a-join.md).
 
-**Cost.** A disk that stays full ends the job a minute or more later, as on S3.
+**Cost.** A disk that stays full ends the job some tens of seconds later.
 
-**Test.** `TestAJobWaitsAMinuteForRoomInADirectory` in `store`.
+**Test.** `TestAJobWaitsForRoomInADirectory` in `store`.
