@@ -513,6 +513,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [restored-log-takes-a-frozen-runs-entries](restored-log-takes-a-frozen-runs-entries.md): A run that was frozen while its location was restored and resumed could save on top of entries that it had never read, and the join ended with rows missing or doubled.
 - [resume-ignores-exchange-store](resume-ignores-exchange-store.md): A job that was resumed with `--exchange store` still sent its current round's rows between workers.
 - [resume-keeps-an-earlier-versions-wrong-rows](resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
+- [resume-keeps-the-footers-of-larger-workers](resume-keeps-the-footers-of-larger-workers.md): A join of files with footers of megabytes fails if it is resumed with far less memory, though a new job with that memory is exact.
 - [resume-keeps-wrong-pandas-metadata](resume-keeps-wrong-pandas-metadata.md): A join that an earlier build had begun was resumed, and committed with that build's wrong pandas metadata.
 - [resume-refused-after-a-rollback](resume-refused-after-a-rollback.md): A job that was stopped after a rollback could not be resumed, since its own visible files were taken for a stranger's.
 - [resume-waits-for-the-last-runs-workers](resume-waits-for-the-last-runs-workers.md): After a kill, a resumed job that filled its quota waited 30 s for the last run's workers to give up.

@@ -274,7 +274,9 @@ func operationOf(e *Expr) operation {
 }
 
 // strict returns the kernel of an operation whose result is NULL if any operand is.
-func strict(t Type, op operation, args ...kernel) kernel { return strictInto(newVector(t), op, args...) }
+func strict(t Type, op operation, args ...kernel) kernel {
+	return strictInto(newVector(t), op, args...)
+}
 
 // strictInto is strict with a vector for the result. Kernels may share one if each result is used up before the next is called.
 func strictInto(out *vector, op operation, args ...kernel) kernel {

@@ -55,4 +55,6 @@ func (s *scale) word(value []byte) int64 {
 }
 
 // hasTies reports whether partners with a row's word may yet be less or greater than the row.
-func (s *scale) hasTies(word int64, inverted bool) bool { return s.isSample() && (word&1 == 1) == inverted }
+func (s *scale) hasTies(word int64, inverted bool) bool {
+	return s.isSample() && (word&1 == 1) == inverted
+}
