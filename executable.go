@@ -40,12 +40,25 @@ type reply struct {
 	Spellings [][]byte
 	Forecasts map[int]forecastReply
 	Err       *repliedError
+	// Unasked is set instead if no question has reached the executable. It has all of its programs.
+	Unasked []outline
 }
 
 // An outline is what a submitter needs of a program's fields.
 type outline struct {
 	Name, Version                                         string
 	Elastic, Inputs, Outdated, Forecast, Check, Spellings bool
+}
+
+func (p Program) outline() outline {
+	return outline{p.Name, p.Version, p.Elastic, p.Inputs != nil, p.Outdated != nil, p.Forecast != nil, p.Check != nil, p.Spellings != nil}
+}
+
+func unasked(programs []Program) (r reply) {
+	for _, p := range programs {
+		r.Unasked = append(r.Unasked, p.outline())
+	}
+	return r
 }
 
 type forecastReply struct {
@@ -112,7 +125,7 @@ func (q question) answer(programs []Program) (r reply) {
 			r.Spellings = append(r.Spellings, slices.Clone(spelling))
 		}
 	default:
-		r.Program = &outline{p.Name, p.Version, p.Elastic, p.Inputs != nil, p.Outdated != nil, p.Forecast != nil, p.Check != nil, p.Spellings != nil}
+		r.Program = new(p.outline())
 	}
 	r.Err = replyWith(err)
 	return r
@@ -174,6 +187,10 @@ func (s submission) standIn(ctx context.Context) (Program, error) {
 		return call(late, function, &Saved{Args: args})
 	}
 	described, err := callLate("", nil)
+	if slices.ContainsFunc(described.Unasked, func(o outline) bool { return len(s.Args) > 0 || o.Check && (p.Name == "" || p.Name == o.Name) }) {
+		return p, Refuse(fmt.Errorf("%s does not pass its standard input on to the program, which needs that for its arguments and its Check: "+
+			`start the program with exec, with docker run -i, or in the background with: exec 3<&0; program "$@" <&3 &`, s.Executable))
+	}
 	theirs := described.Program
 	if errors.Is(err, build.ErrNoReply) || err == nil && theirs == nil {
 		return p, nil // Starting the job will show what is wrong.

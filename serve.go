@@ -33,7 +33,7 @@ func Serve(programs ...Program) {
 
 func replyToSubmitter(programs []Program) {
 	replies := *os.Stdout
-	err := build.Reply(os.Stdin, &replies, func(q question) reply {
+	err := build.Reply(os.Stdin, &replies, unasked(programs), func(q question) reply {
 		*os.Stdout = *os.Stderr // There goes what a program prints, in every process.
 		return q.answer(programs)
 	})

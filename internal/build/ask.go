@@ -49,17 +49,21 @@ func Ask(ctx context.Context, executable string, question, reply any, log func(l
 	return value.Decode(data, reply)
 }
 
-// Reply is the other side of [Ask]. It does nothing if no value was sent, as by [Behind].
-func Reply[Q, R any](in io.Reader, out io.Writer, answer func(Q) R) error {
+// Reply is the other side of [Ask]. If no value has come, it replies with unasked.
+func Reply[Q, R any](in io.Reader, out io.Writer, unasked R, answer func(Q) R) error {
 	data, err := io.ReadAll(in)
-	if err != nil || len(data) == 0 {
+	if err != nil {
 		return err
 	}
-	var question Q
-	if err := value.Decode(data, &question); err != nil {
-		return err
+	reply := unasked
+	if len(data) > 0 {
+		var question Q
+		if err := value.Decode(data, &question); err != nil {
+			return err
+		}
+		reply = answer(question)
 	}
-	if data, err = value.Encode(answer(question)); err == nil {
+	if data, err = value.Encode(reply); err == nil {
 		_, err = fmt.Fprintln(out, replyWords+base64.StdEncoding.EncodeToString(data))
 	}
 	return err
