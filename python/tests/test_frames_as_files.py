@@ -142,6 +142,22 @@ def test_pandas_is_told_no_dtype_that_is_stale_or_that_it_cannot_parse(keys):
         assert pd.read_parquet(out)["v"].explode().tolist() == [7]
 
 
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (pd.array([0], "timestamp[s][pyarrow]"), pa.timestamp("ms")),
+        (pd.array([0], "duration[s][pyarrow]"), pa.duration("ms")),
+        (pd.array([0], "time32[s][pyarrow]"), pa.time32("ms")),
+        (pd.to_datetime(["2020"], utc=True), pa.timestamp("us", "Asia/Tokyo")),
+        (pd.period_range("2020", periods=1, freq="M"), pa.duration("ms")),
+    ],
+)
+def test_pandas_is_told_no_stale_unit_or_zone(keys, old, new):
+    table = pa.table(pd.DataFrame({"k": [1], "v": old})).set_column(1, "v", pa.array([1500], new))
+    lockstep.join(table, keys, on="k", out="out", **SMALL)
+    assert str(pd.read_parquet("out")["v"][0]) == str(table.replace_schema_metadata().to_pandas()["v"][0])
+
+
 def test_a_script_with_no_standard_streams_can_join(keys):
     call = "import lockstep, os; os.closerange(0, 3); "
     call += f"lockstep.join(*[{str(keys)!r}] * 2, on='k', out='out', progress=False, **{SMALL})"

@@ -239,7 +239,20 @@ def _is_usable(entry: dict[str, Any], schema: pa.Schema) -> bool:
     if schema.names.count(name) != 1 or "<" in entry["numpy_type"] or entry["numpy_type"].startswith("fixed_size"):
         return False
     kind = schema.field(name).type
-    return bool(entry["pandas_type"] == get_logical_type(kind)) and (_arrow.is_text(kind) or entry["numpy_type"][:3] != "str")
+    return bool(entry["pandas_type"] == get_logical_type(kind)) and _has_dtype(kind, entry)
+
+
+def _has_dtype(kind: pa.DataType, entry: dict[str, Any]) -> bool:
+    """Tells apart the dtypes that share a logical type, such as all units and zones, or periods and durations."""
+    dtype: str = entry["numpy_type"]
+    if dtype.startswith("str"):
+        return _arrow.is_text(kind)
+    if dtype.endswith("[pyarrow]"):
+        return dtype == f"{kind}[pyarrow]"
+    if pa.types.is_timestamp(kind):
+        return dtype.startswith(f"datetime64[{kind.unit}") and (entry.get("metadata") or {}).get("timezone") == kind.tz
+    # Arrow's own type says all that pandas needs of these.
+    return not pa.types.is_duration(kind) and not dtype.startswith(("timedelta", "period", "interval"))
 
 
 def _writable(column: pa.Field) -> pa.Field:
