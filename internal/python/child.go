@@ -4,7 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -15,8 +15,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unicode/utf8"
 
+	"lockstep/internal/exactjson"
 	"lockstep/internal/proc"
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/python/library"
 	"lockstep/python"
 	"lockstep/store"
@@ -44,6 +47,8 @@ type child struct {
 	record      []byte
 	libraries   library.Reader
 	environment environment
+	// named keeps what namedByScript has found, by its argument.
+	named map[bool][]string
 }
 
 func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration) error {
@@ -86,18 +91,18 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 		ended(fmt.Errorf("its Python process ended in the step (%v)", cmd.ProcessState))
 	}()
 	conn := watchedConn{ours, cmd.Process.Pid, hangTimeout}
-	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, environment: environment{}}
+	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, environment: environment{}, named: map[bool][]string{}}
 	c.kill, c.reap = func() { killed.CompareAndSwap(false, ctx.Err() == nil); kill() }, kill
 	return nil
 }
 
 func command(ctx context.Context, source Source) *exec.Cmd {
 	source.addOurs()
-	job, _ := json.Marshal(source) // It has only strings.
+	job, _ := exactjson.MarshalWith(source, inHex) // It has only strings.
 	// The start-up code comes through the environment, so that ps shows the program instead.
 	cmd := exec.CommandContext(ctx, library.Interpreter(), "-u", "-P", "-c", "import os; exec(os.environ.pop('LOCKSTEP_START'))", source.Modules[source.Main].Path)
-	// With one seed, hash() agrees on all ranks. NumPy and pyarrow would otherwise start a thread for each core of the machine.
-	defaults := []string{"PYTHONHASHSEED=0", "OMP_NUM_THREADS=" + strconv.Itoa(runtime.GOMAXPROCS(0))}
+	// NumPy and pyarrow would otherwise start a thread for each core of the machine.
+	defaults := []string{library.HashSeed, "OMP_NUM_THREADS=" + strconv.Itoa(runtime.GOMAXPROCS(0))}
 	cmd.Env = slices.Concat(defaults, os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._start"].Source)})
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(job), os.Stderr, os.Stderr // The worker's own output is its events.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -111,6 +116,14 @@ func command(ctx context.Context, source Source) *exec.Cmd {
 		return nil
 	}
 	return cmd
+}
+
+// inHex spells a path that is not UTF-8 for _start.py.
+func inHex(path string) string {
+	if utf8.ValidString(path) {
+		return path
+	}
+	return wire.EscapePrefix + hex.EncodeToString([]byte(path))
 }
 
 // killMarked ends the processes of this worker's steps that no parent leads to any more.

@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lockstep"
-	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
 
@@ -24,8 +23,8 @@ type localInput struct {
 	Declared int
 	// Sizes is a hash of their names and sizes, and Versions of their versions, which no copy shares.
 	Sizes, Versions string
-	// OnlyList says that the one such file is an @FILE. A worker may lack that, since r.read does not need it.
-	OnlyList bool
+	// IsList says that it is an @FILE. A worker may lack that, since r.read does not need it, and checks the listed files by itself.
+	IsList bool
 }
 
 // local returns the files of a declared input that are not in a bucket.
@@ -37,7 +36,7 @@ func (l listing) localInputs() (all []localInput) {
 	for i := range l.byInput {
 		if files := l.local(i); len(files) > 0 {
 			sizes, versions := describe(files)
-			all = append(all, localInput{i, sizes, versions, len(files) == len(l.lists[i])})
+			all = append(all, localInput{i, sizes, versions, len(l.lists[i]) > 0})
 		}
 	}
 	return all
@@ -92,7 +91,7 @@ func (own *ownInputs) look(ctx context.Context, directory string, declared []str
 		sizes, versions := describe(files)
 		now.versions += versions
 		now.marks.Add(marks)
-		if !isFirst || versions == in.Versions || in.OnlyList && len(files) == 0 {
+		if !isFirst || versions == in.Versions || in.IsList && len(files) == 0 {
 			continue
 		}
 		other := inputCopy{Declared: in.Declared}
@@ -135,7 +134,7 @@ func (w *watch) checkCopies(ctx context.Context, args Args, reports []stepReport
 			}
 			if !slices.Contains(w.Copies, other) {
 				return lockstep.Fatal(fmt.Errorf("rank %d, on %s, does not have the same files in %s as the machine that submitted the job: "+
-					"give every node those files at the same paths, or put them on S3", rank, report.Host, wire.Unescape(args.Inputs[other.Declared])))
+					"give every node those files at the same paths, or put them on S3", rank, report.Host, args.Inputs[other.Declared]))
 			}
 		}
 	}

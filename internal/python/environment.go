@@ -1,13 +1,15 @@
 package python
 
 import (
+	"os"
+	"slices"
 	"strconv"
 
 	"lockstep/internal/python/library"
 )
 
-// A launcher or a lab host gives workers variables that the submitter does not have. One that has had the same value in all of a
-// job's workers is a setting, and a later command compares it. One that has not tells workers apart, as the number of a task does.
+// A launcher, a lab host or a script that starts Python gives steps variables that the submitter does not have. One that has had the same
+// value in all of a job's workers is a setting, and a later command compares it. One that has not tells workers apart, as the number of a task does.
 
 // environment has the versions that workers have of the variables that steps have looked up, by name.
 type environment map[string]uint64
@@ -19,7 +21,7 @@ const varies = 1
 func saltOf(began int64) string { return strconv.FormatInt(began, 10) }
 
 // news returns what a plan has yet to learn of some variables. e is the worker's own, which keeps each slow hash.
-func (e environment) news(told orders, names []string) environment {
+func (e environment) news(told orders, python library.Environ, names []string) environment {
 	news := environment{}
 	for _, name := range names {
 		was, known := told.Used.Environment[name]
@@ -27,13 +29,21 @@ func (e environment) news(told orders, names []string) environment {
 			continue
 		}
 		if _, has := e[name]; !has {
-			e[name] = library.VariableVersion(saltOf(told.Began), name)
+			e[name] = python.Version(saltOf(told.Began), name)
 		}
 		if !known || was != e[name] {
 			news[name] = e[name]
 		}
 	}
 	return news
+}
+
+// namedByScript returns the namedVariables that were set on the way from the worker to its Python.
+func (c *child) namedByScript(python library.Environ, unseen bool) []string {
+	if _, has := c.named[unseen]; !has {
+		c.named[unseen] = slices.DeleteFunc(c.args.namedVariables(python, unseen), func(name string) bool { return python[name] == os.Getenv(name) })
+	}
+	return c.named[unseen]
 }
 
 // add takes in a rank's news.

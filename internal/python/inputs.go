@@ -3,7 +3,6 @@ package python
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -14,16 +13,16 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/table"
+	"lockstep/internal/exactjson"
 	"lockstep/internal/location"
-	"lockstep/internal/proto/wire"
 	"lockstep/internal/python/library"
 	"lockstep/internal/share"
 	"lockstep/store"
 )
 
-// Args is a job of Program, as JSON.
+// Args is a job of Program, as exactjson gives it.
 type Args struct {
-	// Text is r.args, as wire.Escape gives it.
+	// Text is r.args.
 	Text string
 	// Remote is set if the workers are on other machines.
 	Remote *Remote `json:",omitempty"`
@@ -38,7 +37,7 @@ func NewArgs(file, text, out string, remote func(imports []string) (*Remote, err
 	if err != nil {
 		return nil, err
 	}
-	args := Args{Text: wire.Escape(text), Source: source}
+	args := Args{Text: text, Source: source}
 	if args.Inputs, args.Declared, err = source.declarations(); err != nil {
 		return nil, err
 	}
@@ -46,12 +45,12 @@ func NewArgs(file, text, out string, remote func(imports []string) (*Remote, err
 		if url = strings.ReplaceAll(url, "{args}", text); wouldHave(url, store.Absolute(out)+"/_lockstep") { // It would change in every round.
 			return nil, fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", out, url)
 		}
-		args.Inputs[i] = wire.Escape(url)
+		args.Inputs[i] = url
 	}
 	if args.Remote, err = remote(source.Imports); err != nil {
 		return nil, err
 	}
-	return json.Marshal(args)
+	return exactjson.Marshal(args)
 }
 
 // Declares reports whether a file is among the inputs of a program with some --args, or would be if it were written.
@@ -59,7 +58,7 @@ func Declares(program, text, file string) bool {
 	source, _ := readSource(program) // A program that cannot be read declares nothing, and will be refused.
 	urls, _, _ := source.declarations()
 	return slices.ContainsFunc(urls, func(url string) bool {
-		listed, _, _ := withListed("", []string{wire.Escape(strings.ReplaceAll(url, "{args}", text))})
+		listed, _, _ := withListed("", []string{strings.ReplaceAll(url, "{args}", text)})
 		return slices.ContainsFunc(listed, func(input string) bool { return wouldHave(input, file) })
 	})
 }
@@ -77,7 +76,7 @@ func wouldHave(input, file string) bool {
 // inputs has the program's files, so that a refusal can name the one that was edited, its libraries, and what it reads.
 func inputs(ctx context.Context, encoded []byte) (all []lockstep.Input, _ any, err error) {
 	var args Args
-	if err := json.Unmarshal(encoded, &args); err != nil {
+	if err := exactjson.Unmarshal(encoded, &args); err != nil {
 		return nil, nil, err
 	}
 	directory, err := directoryOf(args.Inputs)
@@ -218,7 +217,7 @@ func listInputs(ctx context.Context, directory string, declared []string) (l lis
 // withListed replaces each @FILE by that file and the URLs in it. inputOf has each URL's place in declared, with its bits inverted for such a file.
 func withListed(directory string, declared []string) (urls []string, inputOf []int, _ error) {
 	for i, text := range declared {
-		file, isList := strings.CutPrefix(wire.Unescape(text), "@")
+		file, isList := strings.CutPrefix(text, "@")
 		if urls = append(urls, file); !isList {
 			inputOf = append(inputOf, i)
 			continue

@@ -12,7 +12,6 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
-	"lockstep/internal/proto/wire"
 	"lockstep/internal/share"
 	"lockstep/store"
 )
@@ -23,8 +22,7 @@ import (
 
 // declaredInputs returns what a program's comments name, given the files of each. Any of them may be no table.
 func declaredInputs(declared []string, files [][]store.Object) (inputs []share.Input, _ error) {
-	for i, escaped := range declared {
-		name := wire.Unescape(escaped)
+	for i, name := range declared {
 		source, err := table.Named(name)
 		if err != nil {
 			return nil, err

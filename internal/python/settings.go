@@ -12,13 +12,21 @@ import (
 	"lockstep/internal/python/library"
 )
 
-// notSettings matches the variables that describe a machine, a session or its right of access. A job can be resumed with others.
-var notSettings = regexp.MustCompile(`(?i)^(_|PATH|HOME|(OLD)?PWD|USER(NAME)?|L(OG)?NAME|SHELL|SHLVL|HOST(NAME)?|DISPLAY|TMUX|` +
-	`(COLOR)?TERM|(NO|FORCE)_COLOR|COLUMNS|LINES|LANG(UAGE)?|LC_[A-Z]+|TE?MP(DIR)?|LD_LIBRARY_PATH|VIRTUAL_ENV|GOMAXPROCS|` +
+// notSettings matches the variables that describe a machine or a session. A job can be resumed with others.
+var notSettings = regexp.MustCompile(`^(_|PATH|HOME|(OLD)?PWD|USER(NAME)?|L(OG)?NAME|SHELL|SHLVL|HOST(NAME)?|DISPLAY|TMUX|` +
+	`(COLOR)?TERM|(NO|FORCE)_COLOR|COLUMNS|LINES|LANG(UAGE)?|TE?MP(DIR)?|LD_LIBRARY_PATH|VIRTUAL_ENV|GOMAXPROCS|` +
 	`PYTHON(PATH|HOME|USERBASE|UNBUFFERED|DONTWRITEBYTECODE)|CUDA_VISIBLE_DEVICES|(XDG|SSH|CONDA|AWS|LOCKSTEP|SLURMD?|PBS|LSB|SGE)_.*|` +
-	`(_CONDOR|KUBERNETES)_.*|(.*_)?(SCRATCH(_?DIR)?|(NODE|POD)_?(NAME|IP))|` +
-	`(HTTPS?|ALL|NO)_PROXY|SSL_CERT_(DIR|FILE)|KRB5CCNAME|NETRC|TOKEN|AZURE_.*_KEY|.*(_NUM_THREADS|_CA_BUNDLE|_CREDENTIALS|_TOKEN(_FILE)?|` +
-	`PASS(WORD|WD|PHRASE)|API_?KEY|(CLIENT|API)_SECRET|_SECRET_KEY|ACCESS_KEY(_ID|_SECRET)?))$`)
+	`LC_(ALL|ADDRESS|COLLATE|CTYPE|IDENTIFICATION|MEASUREMENT|MESSAGES|MONETARY|NAME|NUMERIC|PAPER|TELEPHONE|TERMINAL|TIME)|` +
+	`(_CONDOR|_condor|KUBERNETES)_.*|((LOCAL|NODE|JOB|TMP|MY|K8S|KUBE)_)?(SCRATCH|NODE_?NAME)|(.*_)?(SCRATCH_?DIR|POD_?NAME|(NODE|POD)_?IP)|` +
+	`(?i:(HTTPS?|ALL|NO)_PROXY)|SSL_CERT_(DIR|FILE)|KRB5CCNAME|NETRC|.*(_NUM_THREADS|_CA_BUNDLE))$`)
+
+// credentials matches those that give a right of access, which may be renewed.
+var credentials = regexp.MustCompile(`^TOKEN$|(?i)(^AZURE_.*_KEY|_CREDENTIALS|_TOKEN(_FILE)?|` +
+	`PASS(WORD|WD|PHRASE)|API_?KEY|(CLIENT|API)_SECRET|_SECRET_KEY|ACCESS_KEY(_ID|_SECRET)?)$`)
+
+// notCredentials matches those that only end like one: a token in a text, or a switch.
+var notCredentials = regexp.MustCompile(`(?i)(^|_)(MISSING|NULL|NONE|NAN?|EMPTY|BLANK|GAP|UNK(NOWN)?|OOV|PAD(DING)?|MASK|[BE]OS|EO[FLT]|CLS|SEP(ARATOR)?|` +
+	`DELIM(ITER)?|SPLIT|COMMENT|START|STOP|END|VALUE)_TOKEN$|^(USE|NO|SKIP|WITH|HAS|KEEP|DROP|HASH|MASK|REDACT|INCLUDE|EXCLUDE)_`)
 
 // gridEngine matches what that scheduler tells a job of its session. Elsewhere these names may be a user's own.
 var gridEngine = regexp.MustCompile(`^(JOB_(ID|NAME|SCRIPT)|QUEUE|REQ(UEST|NAME)|RESTARTED|N(SLOTS|HOSTS|QUEUES)|PE(_HOSTFILE)?)$`)
@@ -29,6 +37,9 @@ var arrayIndex = regexp.MustCompile(`^(SLURM_ARRAY_TASK_.*|PBS_ARRAY_INDEX|PBS_A
 func isSetting(name string) bool {
 	if os.Getenv("SGE_JOB_SPOOL_DIR") != "" && gridEngine.MatchString(name) {
 		return false
+	}
+	if credentials.MatchString(name) {
+		return notCredentials.MatchString(name)
 	}
 	return !notSettings.MatchString(name) || arrayIndex.MatchString(name)
 }
@@ -50,15 +61,16 @@ func (s *settings) add(args Args, read []string) {
 	if args.Remote != nil {
 		return
 	}
+	own := library.OwnEnviron()
 	if unseen := slices.Contains(read, anyVariable); s.Salt == "" || unseen != s.Unseen {
-		s.Salt, s.Unseen, read = cmp.Or(s.Salt, rand.Text()), unseen, slices.Concat(read, args.namedVariables(unseen))
+		s.Salt, s.Unseen, read = cmp.Or(s.Salt, rand.Text()), unseen, slices.Concat(read, args.namedVariables(own, unseen))
 	}
 	if s.Digests == nil {
 		s.Digests = map[string][]byte{}
 	}
 	for _, name := range read {
 		if _, known := s.Digests[name]; !known {
-			s.Digests[name] = library.Digest(s.Salt, name)
+			s.Digests[name] = own.Digest(s.Salt, name)
 		}
 	}
 }
@@ -68,10 +80,11 @@ func (s settings) changed(args Args) string {
 	if s.Salt == "" { // No round has been saved.
 		return ""
 	}
-	names := slices.AppendSeq(args.namedVariables(s.Unseen), maps.Keys(s.Digests))
+	own := library.OwnEnviron()
+	names := slices.AppendSeq(args.namedVariables(own, s.Unseen), maps.Keys(s.Digests))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if !slices.Equal(library.Digest(s.Salt, name), s.Digests[name]) {
+		if !slices.Equal(own.Digest(s.Salt, name), s.Digests[name]) {
 			return name
 		}
 	}
@@ -84,7 +97,10 @@ var (
 	ignoresCase    = regexp.MustCompile(`\.(lower|upper|casefold)\b|BaseSettings`)
 	// localTime matches the ways to it in the standard library and in those of tables, and the ways to compute a name.
 	localTime = regexp.MustCompile(`(?i)local.?time|mktime|str[fp]time|ctime|timestamp|time.?zone|altzone|daylight|tz|FromTicks|dateutil|datetime|_dates|date_range|` +
-		`\b(now|today|zipfile|make_archive|getattr|attrgetter|methodcaller|eval|exec)\b`)
+		`formatTime|\b(zipfile|zipapp|tarfile|make_archive|email\.utils|from email|imaplib|mailbox|xmlrpc|plistlib|sqlite3|` +
+		`getattr|attrgetter|methodcaller|eval|exec)\b|` + presentTime.String())
+	// presentTime matches the strings that NumPy and pandas take for a local time.
+	presentTime = regexp.MustCompile(`(?i)\b(now|today)\b`)
 )
 
 // shortestPrefix keeps a string such as "A" from naming many variables. A prefix that ends in "_" may be shorter.
@@ -92,15 +108,15 @@ const shortestPrefix = 3
 
 // namedVariables returns the settings that count without a look-up. C reads TZ for every local time, so that counts if the program may ask for one.
 // If steps may have read others unseen, those count whose names, or prefixes such as "APP_", are in the program's text.
-func (s Source) namedVariables(unseen bool) []string {
+func (a Args) namedVariables(environ library.Environ, unseen bool) []string {
 	var text []byte
-	for _, m := range s.Modules {
+	for _, m := range a.Modules {
 		if !strings.HasPrefix(m.Path, "/carried/") {
 			text = append(append(text, m.Source...), '\n')
 		}
 	}
 	var names []string
-	if unseen || localTime.Match(text) {
+	if unseen || localTime.Match(text) || presentTime.MatchString(a.Text) {
 		names = []string{"TZ"}
 	}
 	if !unseen {
@@ -115,8 +131,7 @@ func (s Source) namedVariables(unseen bool) []string {
 		word := string(slices.Concat(match[1:]...))
 		words[spell(word)], prefixes[word] = true, len(word) >= shortestPrefix
 	}
-	for _, variable := range os.Environ() {
-		name, _, _ := strings.Cut(variable, "=")
+	for name := range environ {
 		named := words[spell(name)]
 		for i := 1; i < len(name); i++ {
 			named = named || prefixes[name[:i]] || name[i] == '_' && words[spell(name[:i+1])]

@@ -17,3 +17,16 @@ func TestTheLogHasNeitherAVariablesValueNorADigestThatAnotherJobShares(t *testin
 		t.Errorf("two jobs keep %v and %v", one, other)
 	}
 }
+
+func TestANameThatOnlyResemblesASessionsOrACredentialsIsASetting(t *testing.T) {
+	for want, names := range map[bool][]string{
+		true:  {"FROM_SCRATCH", "ROOT_NODE_NAME", "MISSING_TOKEN", "USE_PASSWORD", "LC_MS", "term", "columns", "host", "path", "temp", "token"},
+		false: {"SCRATCH", "LOCAL_SCRATCH", "MY_NODE_NAME", "HF_TOKEN", "hf_token", "PGPASSWORD", "LC_ALL", "https_proxy", "TERM", "AWS_SESSION_TOKEN"},
+	} {
+		for _, name := range names {
+			if isSetting(name) != want {
+				t.Errorf("%s is a setting: %v", name, !want)
+			}
+		}
+	}
+}

@@ -29,7 +29,7 @@ type Source struct {
 	Pinned map[string]string `json:",omitempty"`
 	// Imports are the top-level names that all those may import. The ones that lead elsewhere are its libraries.
 	Imports []string `json:",omitempty"`
-	// Inputs are the URLs that the program declares, as wire.Escape gives them. Without Declared it may read others.
+	// Inputs are the URLs that the program declares. Without Declared it may read others.
 	Inputs   []string
 	Declared bool
 }
@@ -112,7 +112,7 @@ func (f *finder) add(file, name string) {
 			continue
 		}
 		f.seen[f.home+" "+top] = true
-		for _, found := range library.Files(os.DirFS(f.home), top) {
+		for _, found := range library.Files(library.Dir(f.home), top) {
 			if path.Ext(found) == ".py" {
 				f.add(filepath.Join(f.home, found), moduleName(found))
 			}
@@ -162,7 +162,7 @@ func (f *finder) pinOthers() {
 		for _, top := range slices.Concat(f.wanted, f.computedIn(root)) {
 			// A mere folder with a script in it may hold anything, such as the tables.
 			withData := f.readsData && library.IsPackage(root, top)
-			for _, found := range library.Files(os.DirFS(root), top) {
+			for _, found := range library.Files(library.Dir(root), top) {
 				if withData || library.IsCode(found) {
 					f.add(filepath.Join(root, found), "")
 				}

@@ -2,7 +2,6 @@ package python
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +11,8 @@ import (
 	"syscall"
 
 	"lockstep"
+	"lockstep/internal/exactjson"
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/python/library"
 )
 
@@ -48,12 +49,14 @@ type recorded struct {
 	Variables []string
 	Reads     string
 	Generates bool
+	// Environ is what it was started with.
+	Environ library.Environ
 }
 
 // news returns what the child's steps have used that the orders do not have, and whether they have loaded a file that has been written since.
 func (c *child) news(ctx context.Context, told orders) (news used, touched bool, err error) {
 	var r recorded
-	if err := json.Unmarshal(c.record, &r); err != nil {
+	if err := exactjson.Unmarshal(c.record, &r); err != nil {
 		return news, false, err
 	}
 	if !c.args.Declared {
@@ -63,14 +66,17 @@ func (c *child) news(ctx context.Context, told orders) (news used, touched bool,
 	if c.args.Remote != nil && c.args.Remote.Function != "" { // Its code stands for all that it can load.
 		return news, false, nil
 	}
-	news.Environment = c.environment.news(told, slices.Concat(told.Used.Variables, news.Variables))
+	variables := slices.Concat(told.Used.Variables, news.Variables)
+	variables = append(variables, c.namedByScript(r.Environ, slices.Contains(variables, anyVariable))...)
+	news.Environment = c.environment.news(told, r.Environ, variables)
 	news.Generates, news.Young = r.Generates, map[string]bool{}
 	for file, rewritten := range r.Loose {
+		key := wire.Escape(file)
 		// One that has gone, or is compiled and younger than the job, is taken for code that a step has generated.
-		if _, err := os.Stat(file); told.Used.Loaded[file] != 0 || err == nil && r.Changed[file] < told.Began {
-			r.Places[file], r.Rewritten = []string{file}, r.Rewritten || rewritten
+		if _, err := os.Stat(file); told.Used.Loaded[key] != 0 || err == nil && r.Changed[file] < told.Began {
+			r.Places[key], r.Rewritten = []string{file}, r.Rewritten || rewritten
 		} else if err == nil && !r.Generates && slices.Contains(sources, path.Ext(file)) {
-			r.Places[file], news.Young[file] = []string{file}, rewritten
+			r.Places[key], news.Young[key] = []string{file}, rewritten
 		}
 	}
 	if news.Loaded, err = c.libraries.Versions(ctx, r.Places); err != nil {

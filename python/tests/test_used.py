@@ -4,6 +4,7 @@ import os
 import pathlib
 import shutil
 import subprocess
+import sys
 import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
@@ -388,5 +389,77 @@ def test_gap_a_variable_that_only_a_library_reads_from_c_is_a_part_of_the_job(mo
 def test_gap_a_second_edit_is_noticed_though_a_step_runs_a_command():
     answer_with_an_edit_in_round_one("os.system('true')")
     put("xx/helper.py", "v = 333")
+    with pytest.raises(lockstep.Refused):
+        run()
+
+
+def put_script(monkeypatch, variable):
+    put("python", f'#!/bin/sh\nexport {variable}\nexec {sys.executable} "$@"')
+    os.chmod("python", 0o755)
+    monkeypatch.setenv("LOCKSTEP_PYTHON", os.path.abspath("python"))
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("GENOME", "os.environ['GENOME']"), ("GENOME", "os.popen('echo $GENOME').read()"), ("TZ", "time.ctime(0)")],
+)
+def test_a_variable_of_the_script_that_starts_python_is_a_part_of_the_job(monkeypatch, name, value):
+    put("home/program.py", f"# lockstep-input:\nimport os, time\ndef step(r): r.write(dict(v=[{value}]))")
+    put_script(monkeypatch, f"{name}=XYZ-1")
+    run()
+    assert run().report["already_finished"]
+    put_script(monkeypatch, f"{name}=XYZ-2")
+    with pytest.raises(lockstep.Refused, match=f"variable {name}"):
+        run()
+
+
+def test_what_that_script_sets_anew_at_each_start_is_no_setting(monkeypatch):
+    put_script(monkeypatch, "WORK=/tmp/$$")
+    fail_in_round_two("# lockstep-input:", "bool(os.environ['WORK'] + os.environ['PYTHONHASHSEED'])")
+    assert answer() == [True, True]
+
+
+LATIN_1 = os.fsdecode(b"jos\xe9")
+
+
+@pytest.mark.parametrize("file", ["scorer.py", "scorer/__init__.py"])
+@pytest.mark.parametrize("is_on_the_path", [True, False])
+def test_a_library_counts_in_a_folder_whose_name_is_not_utf_8(monkeypatch, file, is_on_the_path):
+    if is_on_the_path:
+        monkeypatch.setenv("PYTHONPATH", os.path.abspath(LATIN_1))
+    load = f"sys.path.append({LATIN_1!a}); import scorer"
+    put("home/program.py", f"# lockstep-input:\nimport sys\ndef step(r): {load}; r.write(dict(v=[scorer.v]))")
+    put(f"{LATIN_1}/{file}", "v = 1")
+    assert answer() == answer() == [1]
+    put(f"{LATIN_1}/{file}", "v = 22")
+    with pytest.raises(lockstep.Refused, match="scorer"):
+        run()
+
+
+def test_a_program_in_such_a_folder_has_its_data():
+    step = "def step(r): r.write(dict(v=[pkgutil.get_data('rates', os.fsdecode(b'caf\\xe9/v'))]))"
+    put(f"{LATIN_1}/program.py", f"# lockstep-input:\nimport os, pkgutil, rates\n{step}")
+    put(f"{LATIN_1}/rates/__init__.py")
+    put(data := os.fsdecode(b"jos\xe9/rates/caf\xe9/v"), "1")
+    job = {"out": "out", "workers": 1, "progress": False}
+    assert lockstep.run(f"{LATIN_1}/program.py", **job).dataset().to_table()["v"].to_pylist() == [b"1"]
+    assert lockstep.run(f"{LATIN_1}/program.py", **job).report["already_finished"]
+    put(data, "22")
+    with pytest.raises(lockstep.Refused, match="changed"):
+        lockstep.run(f"{LATIN_1}/program.py", **job)
+
+
+def test_the_zone_counts_if_the_standard_library_uses_it(monkeypatch):
+    fail_in_round_two("# lockstep-input:\nimport imaplib", "imaplib.Time2Internaldate(0)")
+    monkeypatch.setenv("TZ", "XYZ-9")
+    with pytest.raises(lockstep.Refused, match="variable TZ"):
+        run()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="C does not tell when it uses the zone")
+def test_gap_the_zone_counts_if_only_the_data_asks_for_it(monkeypatch):
+    put("day", "today")
+    fail_in_round_two("# lockstep-input: day\nimport numpy", "str(numpy.array(open('day').read(), 'M8[D]'))")
+    monkeypatch.setenv("TZ", "XYZ-9")
     with pytest.raises(lockstep.Refused):
         run()

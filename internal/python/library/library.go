@@ -58,7 +58,7 @@ func Find(ctx context.Context, p Program) (Set, error) {
 		return Set{}, err
 	}
 	defer python.stop()
-	s := Set{Python: python.version, Versions: map[string]uint64{}, Stamps: map[string]uint64{}}
+	s := Set{Python: python.Version, Versions: map[string]uint64{}, Stamps: map[string]uint64{}}
 	// Each name comes with whether it may be beside the program. One that only an installed library has does not mean the user's setup.py.
 	wanted := map[string]bool{"sitecustomize": false, "usercustomize": false}
 	// The package lockstep comes with the worker. Looking for distutils or pip makes setuptools run, and change the path.
@@ -160,7 +160,7 @@ func eachFile(ctx context.Context, places []string, atOnce int, visit func(place
 			root, name := filepath.Split(place)
 			files := []string{name}
 			if info, err := os.Stat(place); err == nil && info.IsDir() {
-				if files = Files(os.DirFS(root), name); !IsPackage(root, name) { // A mere folder may hold anything.
+				if files = Files(Dir(root), name); !IsPackage(root, name) { // A mere folder may hold anything.
 					files = slices.DeleteFunc(files, func(file string) bool { return !IsCode(file) })
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 
+	"lockstep/internal/exactjson"
 	"lockstep/python"
 )
 
@@ -19,7 +20,10 @@ func Interpreter() string { return cmp.Or(os.Getenv(Variable), "python3") }
 
 // A locator is a Python that runs _locate.py.
 type locator struct {
-	version   string
+	// Version and Environ are what it says first.
+	Version string
+	Environ Environ
+
 	questions *json.Encoder
 	answers   *json.Decoder
 	stop      func()
@@ -34,6 +38,7 @@ func startLocator(ctx context.Context, home string) (*locator, error) {
 	ctx, kill := context.WithCancel(ctx)
 	cmd := exec.CommandContext(ctx, Interpreter(), "-B", "-P", "-c", string(script), home)
 	cmd.ExtraFiles, cmd.Stderr = []*os.File{theirs}, os.Stderr
+	cmd.Env = append([]string{HashSeed}, os.Environ()...)
 	questions, err := cmd.StdinPipe()
 	if err == nil {
 		err = cmd.Start()
@@ -41,15 +46,23 @@ func startLocator(ctx context.Context, home string) (*locator, error) {
 	theirs.Close()
 	l := &locator{questions: json.NewEncoder(questions), answers: json.NewDecoder(answers), stop: func() { kill(); _ = cmd.Wait() }}
 	context.AfterFunc(ctx, func() { answers.Close() })
-	if err = cmp.Or(err, l.answers.Decode(&l.version)); err != nil {
+	if err = cmp.Or(err, l.receive(l)); err != nil {
 		l.stop()
 		return nil, fmt.Errorf("cannot start Python 3.11 or later, which %s may name: %w", Variable, err)
 	}
 	return l, nil
 }
 
+func (l *locator) receive(answer any) error {
+	var text json.RawMessage
+	if err := l.answers.Decode(&text); err != nil {
+		return err
+	}
+	return exactjson.Unmarshal(text, answer)
+}
+
 func (l *locator) locate(names []string) (places map[string][]string, _ error) {
-	if err := cmp.Or(l.questions.Encode(names), l.answers.Decode(&places)); err != nil {
+	if err := cmp.Or(l.questions.Encode(names), l.receive(&places)); err != nil {
 		return nil, fmt.Errorf("asking %s where the program's libraries are: %w", Interpreter(), err)
 	}
 	return places, nil

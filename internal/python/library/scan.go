@@ -89,6 +89,15 @@ func IsPackage(root, name string) bool {
 // IsCode reports whether a file is a module.
 func IsCode(file string) bool { return path.Ext(file) == ".py" || path.Ext(file) == ".so" }
 
+// Dir is os.DirFS, but takes names that are not UTF-8 too.
+type Dir string
+
+// Open implements fs.FS.
+func (d Dir) Open(name string) (fs.File, error) { return os.Open(string(d) + "/" + name) }
+
+// Stat implements fs.StatFS.
+func (d Dir) Stat(name string) (fs.FileInfo, error) { return os.Stat(string(d) + "/" + name) }
+
 // Files returns the files of a package, or of a module, if a directory has it. A folder
 // with no __init__.py is a package too, unless there is such a module or it holds no code.
 func Files(directory fs.FS, name string) (files []string) {

@@ -5,14 +5,31 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"os"
+	"strings"
 )
 
 // stretching makes each guess at a value cost what one at a well-kept password does, since the log may have more readers than the environment.
 const stretching = 600_000
 
-// Digest stands for the value of one of this process's environment variables. It is empty if that is not set.
-func Digest(salt, name string) []byte {
-	value, isSet := os.LookupEnv(name)
+// HashSeed is set for Python unless the user has set it. With one seed, hash() agrees on all ranks.
+const HashSeed = "PYTHONHASHSEED=0"
+
+// Environ has a process's environment variables. Python's are not those of its worker if a script starts it.
+type Environ map[string]string
+
+// OwnEnviron returns this process's.
+func OwnEnviron() Environ {
+	own := Environ{}
+	for _, variable := range os.Environ() {
+		name, value, _ := strings.Cut(variable, "=")
+		own[name] = value
+	}
+	return own
+}
+
+// Digest stands for the value of a variable. It is empty if that is not set.
+func (e Environ) Digest(salt, name string) []byte {
+	value, isSet := e[name]
 	if !isSet {
 		return nil
 	}
@@ -23,9 +40,9 @@ func Digest(salt, name string) []byte {
 // VariableKey returns the key of an environment variable in Versions.
 func VariableKey(name string) string { return "$" + name }
 
-// VariableVersion returns a Digest as Versions have it.
-func VariableVersion(salt, name string) uint64 {
-	if digest := Digest(salt, name); digest != nil {
+// Version returns a Digest as Versions have it.
+func (e Environ) Version(salt, name string) uint64 {
+	if digest := e.Digest(salt, name); digest != nil {
 		return binary.LittleEndian.Uint64(digest)
 	}
 	return 0

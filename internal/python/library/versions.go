@@ -3,18 +3,23 @@ package library
 import (
 	"context"
 	"maps"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/proto/wire"
 )
 
 // LookAtInstalled keeps a look at installed libraries, of about 20 ms, from doubling the time of short rounds.
 const LookAtInstalled = time.Second
 
 // Versions has a hash of what steps have loaded, or zero for what is not there. A key is a top-level name, the path
-// of a file that was loaded otherwise, Python, or a VariableKey. The hash does not depend on where a name leads.
+// of a file that was loaded otherwise as wire.Escape gives it, Python, or a VariableKey.
+// The hash does not depend on where a name leads.
 type Versions map[string]uint64
 
 // Python is the key of the interpreter, which stands for the standard library.
@@ -66,7 +71,7 @@ func (r *Reader) reading(ctx context.Context, place string, thorough bool) (*rea
 
 // A Question asks a machine for its Versions of some keys.
 type Question struct {
-	// Home is the program's directory.
+	// Home is the program's directory, as wire.Escape gives it.
 	Home string
 	Keys []string
 	// Salt is for the versions of variables.
@@ -75,20 +80,21 @@ type Question struct {
 
 // Answer returns this machine's.
 func (q Question) Answer(ctx context.Context) (Versions, error) {
-	python, err := startLocator(ctx, q.Home)
+	python, err := startLocator(ctx, wire.Unescape(q.Home))
 	if err != nil {
 		return nil, err
 	}
 	defer python.stop()
-	answer, located, names := Versions{}, map[string][]string{}, []string{}
+	answer, located := Versions{}, map[string][]string{}
+	var names, variables []string
 	for _, key := range q.Keys {
 		switch variable, isVariable := strings.CutPrefix(key, VariableKey("")); {
 		case key == Python:
-			answer[key] = PythonVersion(python.version)
+			answer[key] = PythonVersion(python.Version)
 		case isVariable:
-			answer[key] = VariableVersion(q.Salt, variable)
-		case filepath.IsAbs(key):
-			located[key] = []string{key}
+			variables = append(variables, variable)
+		case filepath.IsAbs(wire.Unescape(key)):
+			located[key] = []string{wire.Unescape(key)}
 		default:
 			names = append(names, key)
 		}
@@ -102,8 +108,29 @@ func (q Question) Answer(ctx context.Context) (Versions, error) {
 	if err != nil {
 		return nil, err
 	}
+	steady, err := q.steadyVariables(ctx, python.Environ, variables)
 	maps.Copy(answer, libraries)
-	return answer, nil
+	maps.Copy(answer, steady)
+	return answer, err
+}
+
+// steadyVariables returns the versions of some variables of a Python, but for those that its script sets anew at each start.
+func (q Question) steadyVariables(ctx context.Context, first Environ, names []string) (Versions, error) {
+	second, versions := first, Versions{}
+	if slices.ContainsFunc(names, func(name string) bool { return first[name] != os.Getenv(name) }) {
+		python, err := startLocator(ctx, "")
+		if err != nil {
+			return nil, err
+		}
+		python.stop()
+		second = python.Environ
+	}
+	for _, name := range names {
+		if first[name] == second[name] {
+			versions[VariableKey(name)] = first.Version(q.Salt, name)
+		}
+	}
+	return versions, nil
 }
 
 // Workers returns the answers of the machines that run a job's workers. There may be none, and one may lack keys that it cannot tell.

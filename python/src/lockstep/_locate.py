@@ -1,5 +1,6 @@
 """Says where this Python would find modules, and runs none. internal/python/library asks, a line of JSON at a time."""
 
+import contextlib
 import glob
 import importlib.util
 import json
@@ -39,9 +40,21 @@ def places(name: str) -> list[str]:
     return [os.path.abspath(p) for p in found if os.path.dirname(p) not in (STANDARD, f"{STANDARD}/lib-dynload")]
 
 
+def exact(value: object) -> object:
+    """Spells a value's strings as internal/exactjson does, since a path or a variable need not be UTF-8."""
+    if isinstance(value, dict):
+        return {exact(key) if key.startswith("/") else key: exact(member) for key, member in value.items()}
+    if isinstance(value, list):
+        return list(map(exact, value))
+    if isinstance(value, str) and (not value.isascii() or value.startswith("bytes:")):
+        with contextlib.suppress(UnicodeEncodeError):  # It is only a name.
+            return 'bytes:"' + "".join(f"\\x{byte:02x}" for byte in os.fsencode(value)) + '"'
+    return value
+
+
 if __name__ == "__main__":
     sys.path[:0] = filter(None, sys.argv[1:])
     with open(ANSWERS, "w") as answers:
-        print(json.dumps(sys.version), file=answers, flush=True)
+        print(json.dumps(exact({"Version": sys.version, "Environ": dict(os.environ)})), file=answers, flush=True)
         for line in sys.stdin:
-            print(json.dumps({name: places(name) for name in json.loads(line)}), file=answers, flush=True)
+            print(json.dumps(exact({name: places(name) for name in json.loads(line)})), file=answers, flush=True)

@@ -115,9 +115,19 @@ def share(job: dict[str, Any]) -> None:
     sys.path.insert(0, job["Zip"])
 
 
+def read_job() -> dict[str, Any]:
+    def path(spelled: str) -> str:  # See inHex in internal/python.
+        return os.fsdecode(bytes.fromhex(spelled.removeprefix("bytes:"))) if spelled.startswith("bytes:") else spelled
+
+    job: dict[str, Any] = json.load(sys.stdin)
+    for module in job["Modules"].values():
+        module["Path"] = path(module["Path"])
+    return job | {"Pinned": {path(file): digest for file, digest in job.get("Pinned", {}).items()}}
+
+
 if __name__ == "__main__":
     end_with_the_worker()
-    job: dict[str, Any] = json.load(sys.stdin)
+    job = read_job()
 elif __name__ == SHARED:
     job = globals()["JOB"]
     sys.path_importer_cache[job["Zip"]] = Nothing  # The stand-ins have done their part.

@@ -30,7 +30,7 @@ PLATFORM = re.compile(
 )
 # A string that may name a variable, or with a last underscore several.
 VARIABLE_IN_TEXT = re.compile(rb"""['"]([A-Z][A-Z0-9_]+)['"]""")
-INHERITED = tuple(map(os.fsdecode, posix.environ))
+INHERITED = {os.fsdecode(name): os.fsdecode(value) for name, value in posix.environ.items()}
 NO_INPUTS = ("/proc/", "/sys/", "/dev/null", "/dev/urandom")
 COMMANDS = {"os.system", "os.exec", "os.posix_spawn", "subprocess.Popen"}
 # The audit events by which data can come in, other than `open`.
@@ -168,7 +168,7 @@ class Record:
 
     def take(self) -> bytes:
         """Returns all that steps have used so far. The parent calls it, once a step's processes have ended."""
-        from lockstep._locate import places
+        from lockstep._locate import exact, places
 
         entries = os.pread(self._descriptor, os.fstat(self._descriptor).st_size, 0).decode(errors="surrogatepass")
         os.ftruncate(self._descriptor, 0)
@@ -207,10 +207,11 @@ class Record:
             "Python": sys.version,
             "Rewritten": any(f"{file}/".startswith(inside + hiding) for file in rewritten),
             "Variables": sorted(self._taken[VARIABLE]),
+            "Environ": INHERITED,
             "Generates": bool(self._taken[GENERATES]),
             "Reads": min(self._taken[READ] | {f"imports {name}" for name in imported if located.get(name)}, default=""),
         }
-        return json.dumps(used).encode()
+        return json.dumps(exact(used)).encode()
 
     def _is_library(self, name: str, places: list[str]) -> bool:
         """A name that leads nowhere counts too: installing it would change what the step does."""
