@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -77,6 +78,7 @@ func (m *Marks) Add(other Marks) {
 func (m *Marks) addTime(name string, at int64) { m.Times += xxh3.HashStringSeed(name, uint64(at)) }
 
 // ListMarked returns the objects at or below a URL or, if there are none, those that it matches as a glob. Their keys are whole URLs.
+// Lockstep's own working files below it are left out.
 func ListMarked(ctx context.Context, url string) ([]Object, Marks, error) {
 	return ListMarkedFrom(ctx, "", url)
 }
@@ -102,19 +104,26 @@ func ListMarkedFrom(ctx context.Context, directory, url string) ([]Object, Marks
 	return objects, marks, err
 }
 
+var (
+	// isHidden matches what readers of tables pass over. A name with "=" is a partition's.
+	isHidden = regexp.MustCompile(`(^|/)(\.|_[^/=]*(/|$))`).MatchString
+	// isWorking matches what a job or a verification keeps in an output, which stays the same meanwhile.
+	isWorking = regexp.MustCompile(`(^|/)(_lockstep|_verify-[0-9a-f]{8}|` + tempPrefix + `[^/]*)(/|$)`).MatchString
+)
+
 func listMarked(ctx context.Context, root, glob string) (objects []Object, m Marks, _ error) {
 	s, err := Open(ctx, Absolute(root))
 	if err != nil {
 		return nil, m, err
 	}
 	prefix, written := glob[:max(strings.IndexAny(glob, Wildcards+`\`), 0)], map[string]time.Time{}
-	ctx = WithUnneeded(ctx, func(dir string) bool { return hasDotName(dir) || !GlobMayEnter(glob, dir) })
+	ctx = WithUnneeded(ctx, func(dir string) bool { return isHidden(dir) || !GlobMayEnter(glob, dir) })
 	if b, ok := s.(*bucket); ok {
 		objects, err = b.list(ctx, prefix, written)
 	} else {
 		objects, err = s.List(ctx, prefix)
 	}
-	objects = slices.DeleteFunc(objects, func(o Object) bool { return !MatchesGlob(glob, o.Key) })
+	objects = slices.DeleteFunc(objects, func(o Object) bool { return !MatchesGlob(glob, o.Key) || isWorking(o.Key) })
 	if d, ok := s.(directory); ok && err == nil {
 		err = d.client.withFile(ctx, &d.client.lists, func() error {
 			m = Marks{Ways: map[string]Way{}, Searched: map[string]Searched{}}
@@ -163,7 +172,7 @@ func (m marker) markAll(ctx context.Context, d directory, root, glob, prefix str
 	}
 	err := d.walk("", prefix, d.followNeeded(ctx, func(string) {}), func(key string, info fs.FileInfo) error {
 		switch name := strings.TrimSuffix(key, "/"); {
-		case !info.IsDir():
+		case !info.IsDir() || isWorking(name):
 		case MatchesGlob(glob, name):
 			m.seen[inodeOf(info)] = true
 			m.addTime(key, ChangeTime(info))

@@ -1,0 +1,47 @@
+"""What lies in or about a declared input, and is no part of what steps read."""
+
+import os
+import subprocess
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from test_identity import put, run
+from test_nodes import answer
+from test_used import fail_in_round_two
+
+import lockstep
+
+
+def put_reader(url):
+    os.mkdir("t")
+    pq.write_table(pa.table({"v": [7]}), "t/a.parquet")
+    put("home/program.py", f"# lockstep-input: {url}\ndef step(r): r.write(r.read('{url}'))")
+
+
+def test_a_node_needs_no_list_to_read_the_files_in_it():
+    """A path through /proc stands for one that leads to each node's own disk."""
+    put_reader("@/proc/self/cwd/list")
+    put("list", os.path.abspath("t/a.parquet"))
+    assert answer("cd home; exec") == [7]
+
+
+@pytest.mark.parametrize("url", ["up", "up/night", "up/*"])
+def test_the_working_files_in_another_job_s_output_are_no_input(url):
+    put("up/night/_SUCCESS")
+    fail_in_round_two(f"# lockstep-input: {url}", "1")
+    put("up/night/_lockstep/claims/1.json")
+    put("up/night/_verify-0123abcd/_SUCCESS")
+    assert run().rows == 2
+    put("up/night/_notes/a")
+    with pytest.raises(lockstep.Refused, match="_notes"):
+        run()
+
+
+@pytest.mark.parametrize(("folder", "status"), [("_private", 0), ("_k=1", 2), ("more", 2)])
+def test_only_a_hidden_folder_may_be_barred(folder, status):
+    put_reader("t")
+    os.mkdir(f"t/{folder}", 0)
+    unprivileged = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] * (os.getuid() == 0)
+    command = [*unprivileged, "lockstep", "run", "home/program.py", "--out=out", "--workers=1", "--no-namespaces"]
+    assert subprocess.run(command, check=False).returncode == status
