@@ -34,6 +34,8 @@ type description struct {
 	// Metadata is a footer's for all fields but those of Conflicts and Undescribed, which has the reason for each.
 	Metadata    map[string]string
 	Undescribed map[int]string
+	// CountsInt96 is that of the Input. The ranks then fill in InMicros.
+	CountsInt96 bool `cbor:",omitempty"`
 	// InMicros are the fields whose INT96 timestamps are counted in microseconds, and not in nanoseconds.
 	InMicros []int `cbor:",omitempty"`
 	// Incomparable has, by field, the comparisons that a filter cannot make on the stored values.
@@ -69,18 +71,13 @@ func deal(ctx context.Context, saved *lockstep.Saved, inputs []Input) (dealt, er
 				tables[i] = description{Name: in.Name, Refusal: refusal.Error()}
 				return nil
 			}
-			all := runOf(t)
-			for rank, share := range all.divide(saved.Ranks) {
+			for rank, share := range runOf(t).divide(saved.Ranks) {
 				runs[rank][i] = share
 			}
 			tables[i] = describe(in.Name, t)
-			if tables[i].Incomparable, err = incomparable(ctx, t); err != nil {
-				return err
-			}
-			if in.CountsInt96 {
-				return tables[i].chooseUnits(ctx, all)
-			}
-			return nil
+			tables[i].CountsInt96 = in.CountsInt96
+			tables[i].Incomparable, err = incomparable(ctx, t)
+			return err
 		})
 	}
 	if err := looks.Wait(); err != nil {

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -81,24 +82,33 @@ func (d dealt) among(ranks int) (dealt, error) {
 }
 
 // receive takes our part out of a round's plan. If there is any, the worker holds it from now on, and it is returned as the rank's state.
-func receive(r *lockstep.Round) (state []byte, _ error) {
+func receive(ctx context.Context, r *lockstep.Round) (state []byte, _ error) {
 	common, err := lockstep.Decode[frame](r.Common())
 	if err != nil || common.Ours == nil {
 		r.SetPlan(common.Own, r.Share())
-		return nil, err
+		return nil, lockstep.Fatal(err)
 	}
 	share, err := lockstep.Decode[frame](r.Share())
 	if err != nil {
-		return nil, err
+		return nil, lockstep.Fatal(err)
 	}
 	r.SetPlan(common.Own, share.Own)
 	r.UnwrapShares(func(wrapped []byte) ([]byte, error) {
 		share, err := lockstep.Decode[frame](wrapped)
 		return share.Own, lockstep.Fatal(err)
 	})
-	state = lockstep.Encode(pinned{common.Ours, share.Ours})
 	h := lockstep.Cached[holdings](r)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return state, h.set(state)
+	if err := h.set(lockstep.Encode(pinned{common.Ours, share.Ours})); err != nil {
+		return nil, lockstep.Fatal(err)
+	}
+	for i, table := range h.tables {
+		if table.CountsInt96 {
+			if err := h.tables[i].chooseUnits(ctx, r, h.runs[i]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return lockstep.Encode(pinned{lockstep.Encode(h.tables), share.Ours}), nil
 }

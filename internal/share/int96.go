@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/parquet-go/parquet-go/format"
-	"golang.org/x/sync/errgroup"
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
@@ -19,18 +17,19 @@ import (
 
 // An INT96 timestamp has nanoseconds in any year. Arrow's have 64 bits, which hold either nanoseconds from 1677 to 2262 or
 // microseconds in any year. Every rank must use the same unit, and know it before its first row, but INT96 has no statistics.
-// So the coordinator chooses by a sample, and each reader checks every value.
+// So the ranks search their shares as round 1 begins and choose together, and each reader checks every value.
 
 // A unit is one in which timestamps are counted, or a set of them.
-type unit uint8
+type unit = byte
 
 const (
 	nanos unit = 1 << iota
 	micros
 )
 
-// The sample is the first batch at each of samples places, as a worker with sampleMemory would read it.
-const samples, samplesAtOnce, sampleMemory = 16, 4, 1 << 30
+// A rank searches the first searchedRows of each of the searchedSlices of its share. That is all of any but a
+// huge share, whose program may read only a little of it in each round, and must still have the time for that.
+const searchedSlices, searchedRows = 8, 8 << 20
 
 const julianDayOf1970, secondsInDay = 2_440_588, 24 * 60 * 60
 
@@ -73,57 +72,67 @@ func (r *Reader) int96s(b *columnar.Batch) iter.Seq2[int, []byte] {
 	}
 }
 
-// chooseUnits sets InMicros to the fields whose sample fits only that unit.
-func (d *description) chooseUnits(ctx context.Context, all run) error {
+// int96Fields returns those that have such timestamps, and can be read.
+func (d *description) int96Fields(s *columnar.Schema) (fields []int) {
+	for field := range s.Fields {
+		if _, conflicts := d.Conflicts[field]; !conflicts && len(int96Leaves(s, field)) > 0 {
+			fields = append(fields, field)
+		}
+	}
+	return fields
+}
+
+// chooseUnits sets InMicros to the fields that fit only that unit. It is a collective if the table has any INT96.
+func (d *description) chooseUnits(ctx context.Context, r *lockstep.Round, own run) error {
 	schema, err := columnar.ParseSchema(d.Schema)
 	if err != nil {
-		return err
+		return lockstep.Fatal(err)
 	}
 	q := Query{URL: d.Name}
-	for field, f := range schema.Fields {
-		if _, conflicts := d.Conflicts[field]; !conflicts && len(int96Leaves(schema, field)) > 0 {
-			q.Columns = append(q.Columns, f.Name)
-		}
+	for _, field := range d.int96Fields(schema) {
+		q.Columns = append(q.Columns, schema.Fields[field].Name)
 	}
 	if q.Columns == nil {
 		return nil
 	}
-	var mu sync.Mutex
 	ruledOut := make([]unit, len(schema.Fields))
-	sample := func(place run) error {
-		r, err := d.open(q, place.Pieces, sampleMemory)
-		if err != nil {
+	for _, slice := range own.divide(searchedSlices) {
+		reader, err := d.open(q, slice.Pieces, int(r.Memory()))
+		if err == nil {
+			err = reader.ruleOut(ctx, ruledOut)
+		}
+		if control.MayPass(err) { // Any other error is for the step that reads those rows, if one does.
 			return err
 		}
-		for batch, err := range r.Batches(ctx) {
-			if err == nil {
-				mu.Lock()
-				for i, stored := range r.int96s(batch) {
-					ruledOut[r.fields[i]] |= unfit(Int96(stored))
-				}
-				mu.Unlock()
-			}
-			return err
+	}
+	ruledOut, err = r.AllReduce(ctx, ruledOut, func(a, b []unit) []unit {
+		either := slices.Clone(a)
+		for field := range either {
+			either[field] |= b[field]
 		}
-		return nil
-	}
-	var sampling errgroup.Group
-	sampling.SetLimit(samplesAtOnce)
-	for _, place := range all.divide(samples) {
-		sampling.Go(func() error {
-			if err := sample(place); control.MayPass(err) {
-				return err
-			}
-			return nil // Any other error is for the step that reads those rows, if one does.
-		})
-	}
-	err = sampling.Wait()
+		return either
+	})
 	for field, units := range ruledOut {
 		if units == nanos {
 			d.InMicros = append(d.InMicros, field)
 		}
 	}
 	return err
+}
+
+// ruleOut adds, for each field of the table, the units that would change a value in r's first searchedRows.
+func (r *Reader) ruleOut(ctx context.Context, units []unit) error {
+	rows := 0
+	for batch, err := range r.Batches(ctx) {
+		if err != nil || rows >= searchedRows {
+			return err
+		}
+		rows += batch.Rows()
+		for i, stored := range r.int96s(batch) {
+			units[r.fields[i]] |= unfit(Int96(stored))
+		}
+	}
+	return nil
 }
 
 // InMicros returns the places in r.Schema of the fields whose INT96 timestamps must be counted in microseconds. The others' are in nanoseconds.
@@ -147,7 +156,7 @@ func (r *Reader) FitInt96(b *columnar.Batch) error {
 		t := Int96(stored)
 		if unfit(t)&units[i] != 0 {
 			chosen := map[unit]string{nanos: "nanoseconds, which reach from 1677 to 2262", micros: "microseconds, for its far dates"}[units[i]]
-			return lockstep.Fatal(fmt.Errorf("column %q of %s has the INT96 timestamp %s, but by a sample it is read in %s: "+
+			return lockstep.Fatal(fmt.Errorf("column %q of %s has the INT96 timestamp %s, but is read in %s: "+
 				"filter such rows out with where, or first rewrite the table in microseconds, as DuckDB's COPY does",
 				r.Schema.Fields[i].Name, r.description.Name, t.Format("2006-01-02 15:04:05.999999999"), chosen))
 		}

@@ -89,9 +89,9 @@ func Attach(p lockstep.Program) lockstep.Program {
 	}
 	if p.Step != nil {
 		attached.Step = func(ctx context.Context, r *lockstep.Round) error {
-			state, err := receive(r)
+			state, err := receive(ctx, r)
 			if err != nil {
-				return lockstep.Fatal(err)
+				return err
 			}
 			if state != nil && !p.Elastic {
 				r.SaveLarge(stateName, state)

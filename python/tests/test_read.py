@@ -236,6 +236,24 @@ def test_int96_is_read_in_a_unit_that_holds_it_and_the_same_at_every_rank(store_
     run(program, "t")
 
 
+@pytest.mark.parametrize("workers", [1, 3])
+def test_one_far_int96_date_among_many_decides_the_unit_also_for_a_replacement(workers):
+    times = [datetime.datetime(2020, 1, 1)] * 999_999 + [datetime.datetime(9999, 12, 31)]
+    write("t/a.parquet", {"at": times}, use_deprecated_int96_timestamps=True, store_schema=False)
+    program = """
+        import os, pyarrow.compute as pc
+        def step(r):
+            if (r.number, r.rank) == (2, 0) and not os.path.exists("died"):
+                os.mkdir("died")
+                os._exit(1)
+            at = r.read(r.args).read_all()["at"]
+            assert at.type.unit == "us"
+            r.write({"at": [pc.max(at)]})
+            return r.number < 2
+    """
+    assert max(run(program, "t", workers=workers).dataset().to_table()["at"].to_pylist()) == times[-1]
+
+
 def test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works():
     write("t/a.parquet", {"at": pa.array([1], "timestamp[ns]")}, use_deprecated_int96_timestamps=True, store_schema=False)
     write("t/b.parquet", {"at": [datetime.datetime(9999, 12, 31)]}, use_deprecated_int96_timestamps=True, store_schema=False)
