@@ -108,6 +108,37 @@ def test_a_delta_table_on_another_server_with_keys_in_the_credentials_file(signe
     subprocess.run([sys.executable, "-c", script], env=settings | {"AWS_PROFILE": "lab"}, check=True)
 
 
+class Roles(BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(
+            b"<AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>key</AccessKeyId>"
+            b"<SecretAccessKey>secret</SecretAccessKey><SessionToken>t</SessionToken>"
+            b"<Expiration>2100-01-01T00:00:00Z</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>"
+        )
+
+
+@pytest.mark.parametrize("profile", ["process", "role"])
+def test_a_delta_table_on_another_server_with_keys_that_must_be_fetched(signed, profile):
+    Path("keys.json").write_text('{"Version": 1, "AccessKeyId": "key", "SecretAccessKey": "secret"}')
+    Path("config").write_text(
+        "[profile process]\ncredential_process = cat keys.json\n"
+        "[profile role]\nrole_arn = arn:aws:iam::123456789012:role/lab\nsource_profile = process\n"
+    )
+    settings = {name: value for name, value in os.environ.items() if "ACCESS_KEY" not in name}
+    settings |= {"AWS_CONFIG_FILE": "config", "AWS_PROFILE": profile, "AWS_METADATA_ENDPOINT": settings["AWS_ENDPOINT_URL_S3"]}
+    script = "from lockstep import _delta; assert _delta.exists('s3://ours/t')"
+    with ThreadingHTTPServer(("127.0.0.1", 0), Roles) as server:
+        threading.Thread(target=server.serve_forever).start()
+        # A client that ignored these settings would meet the proxy, and not Amazon.
+        settings |= dict.fromkeys(["AWS_ENDPOINT_URL_STS", "HTTPS_PROXY"], f"http://127.0.0.1:{server.server_port}")
+        status = subprocess.run([sys.executable, "-c", script], env=settings, check=False).returncode
+        server.shutdown()
+    assert status == 0
+
+
 @pytest.mark.parametrize("bucket", ["ours", "paid"])
 def test_a_buckets_options_do_not_hide_the_credentials_file(signed, bucket):
     Path("credentials").write_text("[default]\naws_access_key_id = key\naws_secret_access_key = secret\n")

@@ -76,8 +76,11 @@ def _server_options(url: str) -> dict[str, str]:
     """Returns what leads deltalake to the command's server."""
     from lockstep import _storage
 
-    if server := _storage.endpoint():  # Once it is told of one, it does not read AWS's files.
-        return {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"} | _storage.stored_keys()
+    if server := _storage.endpoint():  # Once it is told of one, it reads AWS's files only if it is forced to.
+        keys = _storage.stored_keys()
+        if not (keys or os.environ.get("AWS_ACCESS_KEY_ID") or _buckets.is_unsigned(_storage.split(url)[0])):
+            keys = {"AWS_FORCE_CREDENTIAL_LOAD": "true"}
+        return {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"} | keys
     # Only those that are set are replaced, since some make deltalake ignore the credentials file.
     ignored = [name for name in os.environ if name.upper() in SERVER_VARIABLES]
     return dict.fromkeys(ignored, _storage.amazon(url)) if ignored else {}
