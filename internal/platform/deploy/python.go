@@ -11,6 +11,7 @@ import (
 	"regexp"
 
 	"lockstep/internal/build"
+	"lockstep/internal/python/library"
 )
 
 // handler is a function's handler. Only a Python runtime looks at it.
@@ -89,7 +90,7 @@ func (p Python) install(ctx context.Context, directory string, arch Arch) error 
 
 func (c *Code) addDirectory(directory string) error {
 	size := 0
-	return fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+	return fs.WalkDir(library.Dir(directory), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
