@@ -45,3 +45,12 @@ def test_only_a_hidden_folder_may_be_barred(folder, status):
     unprivileged = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] * (os.getuid() == 0)
     command = [*unprivileged, "lockstep", "run", "home/program.py", "--out=out", "--workers=1", "--no-namespaces"]
     assert subprocess.run(command, check=False).returncode == status
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="a step that opened the path itself would find nothing")
+def test_gap_a_node_needs_no_directory_that_an_input_only_leads_out_of(monkeypatch):
+    put_reader("../../t")
+    os.renames("home", "local/run/home")
+    launcher = f"""cd /; unshare -rm sh -c 'mount -t tmpfs none {os.path.abspath("local")} && exec "$@"' -"""
+    monkeypatch.chdir("local/run")
+    lockstep.run("home/program.py", out=os.path.abspath("../../out"), workers=1, launcher=launcher, advertise="127.0.0.1")
