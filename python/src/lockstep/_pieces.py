@@ -245,14 +245,19 @@ def _is_usable(entry: dict[str, Any], schema: pa.Schema) -> bool:
 def _has_dtype(kind: pa.DataType, entry: dict[str, Any]) -> bool:
     """Tells apart the dtypes that share a logical type, such as all units and zones, or periods and durations."""
     dtype: str = entry["numpy_type"]
+    if dtype == "object" and entry["pandas_type"] != "datetimetz":  # It asks for no cast.
+        return True
     if dtype.startswith("str"):
         return _arrow.is_text(kind)
     if dtype.endswith("[pyarrow]"):
         return dtype == f"{kind}[pyarrow]"
     if pa.types.is_timestamp(kind):
         return dtype.startswith(f"datetime64[{kind.unit}") and (entry.get("metadata") or {}).get("timezone") == kind.tz
-    # Arrow's own type says all that pandas needs of these.
-    return not pa.types.is_duration(kind) and not dtype.startswith(("timedelta", "period", "interval"))
+    if pa.types.is_duration(kind):
+        return dtype == f"timedelta64[{kind.unit}]"
+    if dtype.startswith(("timedelta", "period", "interval")):
+        return getattr(kind, "extension_name", "").startswith("pandas.") and dtype == str(kind.to_pandas_dtype())
+    return True
 
 
 def _writable(column: pa.Field) -> pa.Field:
