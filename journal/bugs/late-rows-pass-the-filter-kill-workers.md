@@ -55,5 +55,8 @@ More `--memory` resumes such a job. The fix stays, since the bug that it mends n
 - The pace was measured against a round's cost with its waves, and the rounds were counted as if each had one. Now both have the waves.
 - The answers for heavy keys are expected in every wave, so no wave ever seemed small enough, and any round got the most. Waves now stop shrinking once all else takes a sixteenth of their room.
 
-The job then finished, in about a minute on a very busy machine. A spilled row that is too large to send [is no longer shuffled](crashes-still-ration-groups-into-failing.md) either.
-`TestALookupWithManySmallWavesGetsFewerRowsAndWavesAtEachOverrun` shows it, and `make memory` runs [the job](../../test/memory/testdata/large-waves-outlast-the-workers.py).
+The job then finished in one run of two, in about a minute on a very busy machine. A spilled row that is too large to send [is no longer shuffled](crashes-still-ration-groups-into-failing.md) either.
+`TestALookupWithManySmallWavesGetsFewerRowsAndWavesAtEachOverrun` shows it.
+
+**Open.** In the other run its rounds were saved, but they had so few rows that the job failed and asked for a longer lifetime. Spilling before that verdict was not tried.
+[Its script](../../test/known/testdata/slow/large-waves-outlast-the-workers.py) shows that now and then.

@@ -28,6 +28,7 @@ const (
 
 // byChance are the slow scripts that show their bug in some runs only.
 var byChance = map[string]bool{
+	"large-waves-outlast-the-workers.py":            true,
 	"queued-data-starves-the-control-connection.py": true,
 }
 

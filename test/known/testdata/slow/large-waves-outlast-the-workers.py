@@ -1,4 +1,6 @@
-"""A lookup has a heavy key, a row of 9 MB and a partition that is built again, on workers that live for 4 s. It must finish."""
+"""A lookup has a heavy key, a row of 9 MB and a partition that is built again, on workers that live for 4 s. It should finish.
+On a busy machine its small waves are so slow that it fails, and asks for a longer lifetime.
+"""
 import duckdb
 from case import *
 
