@@ -33,6 +33,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [auto-chooses-workers-that-are-refused](auto-chooses-workers-that-are-refused.md): `--workers auto` chose a number that the job then refused as too few.
 - [auto-refuses-a-semi-join-that-fits](auto-refuses-a-semi-join-that-fits.md): `--workers auto` refused a semi join that ran when the number was given.
 - [backup-refuses-an-overwrite](backup-refuses-an-overwrite.md): An `--overwrite` was refused if the earlier output got a `cp -al`, a `chmod -R` or a `chown -R` while the command planned.
+- [barred-hidden-folder-still-refuses-a-program](barred-hidden-folder-still-refuses-a-program.md): A Python program was refused if its table had a folder such as `_private/` that it might not open.
 - [batch-changed-after-send](batch-changed-after-send.md): A step that reused a batch's memory got a wrong answer if the batch was for its own rank or went through the store.
 - [bignum-is-text-after-greatest-or-a-union](bignum-is-text-after-greatest-or-a-union.md): The `max` of 9, 10 and 100 was 9 once a `BIGNUM` had met an integer or a constant.
 - [bit-flipped-in-a-staged-part](bit-flipped-in-a-staged-part.md): A bit that changed in a staged part on the server's disk was committed with status 0.
@@ -280,6 +281,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [legacy-struct-beside-a-computed-date](legacy-struct-beside-a-computed-date.md): Beside a struct of Spark 2 with an old date and an `INT96`, a computed 0001-01-01 was read back as 0001-01-03, and `SELECT *, recent + 1` was refused.
 - [libraries-own-writers-lose-what-pyarrow-kept](libraries-own-writers-lose-what-pyarrow-kept.md): Letting Polars and DuckDB write a table in memory shifted a joined relation's columns, and brought six more regressions, none of which was released.
 - [library-changes-unseen-in-mid-job](library-changes-unseen-in-mid-job.md): A Python job committed rounds of two versions of a library, if a new copy hid the old one, or if a file with hard links was edited and put back within a round.
+- [library-in-a-latin1-folder-gets-the-old-answer](library-in-a-latin1-folder-gets-the-old-answer.md): An edit of a Python library was not noticed if its path was not UTF-8.
 - [lifeline-stops-a-daemons-job](lifeline-stops-a-daemons-job.md): In a script that had closed its standard streams, every call failed as interrupted.
 - [lifetime-ends-in-a-long-outage](lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.
 - [like-counts-a-dotted-capital-twice](like-counts-a-dotted-capital-twice.md): Under `UTF8_LCASE`, `'İzmir' LIKE '_zmir'` was false, unlike in Spark.
@@ -291,6 +293,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [links-that-drop-large-packets](links-that-drop-large-packets.md): A worker whose path dropped large packets stalled the job until the end of its life.
 - [list-flag-is-cut-at-a-newline](list-flag-is-cut-at-a-newline.md): A list of keys with one on each line was cut after the first, and the join was on that alone.
 - [list-in-a-note-gains-an-element](list-in-a-note-gains-an-element.md): A plan's note that pointed into itself was copied wrongly, with or without a fault.
+- [list-on-the-submitter-fails-a-program](list-on-the-submitter-fails-a-program.md): A program that read `@FILE` with `r.read` failed if the nodes had the listed files and not the list.
 - [listed-iceberg-partition-with-a-space-is-refused](listed-iceberg-partition-with-a-space-is-refused.md): The list of live files that a refusal advises was itself refused, saying falsely that a path contradicts its file.
 - [listing-cut-before-its-body](listing-cut-before-its-body.md): A page of a listing that had no body was taken for the last, and files were left out of the join.
 - [listing-repeats-its-first-page](listing-repeats-its-first-page.md): A listing never ended if the store sent the same page again.
@@ -554,6 +557,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [server-killed-in-four-completions](server-killed-in-four-completions.md): If versitygw is killed during four completions of one upload, the job needs another location.
 - [server-killed-in-two-completions](server-killed-in-two-completions.md): If versitygw was killed during two completions of one upload, every resume failed.
 - [services_share_a_port](services_share_a_port.md): Two of a job's services were now and then given the same port.
+- [setting-with-a-sessions-name-gets-the-old-answer](setting-with-a-sessions-name-gets-the-old-answer.md): A Python job was reported as finished after a change of a variable such as `FROM_SCRATCH`, `MISSING_TOKEN` or `columns`.
 - [settings-that-some-commands-cannot-take](settings-that-some-commands-cannot-take.md): A standby ignored `LOCKSTEP_OUT` and its like, and `verify` refused a file of settings that `join` took.
 - [shared-table-object-hides-a-commit](shared-table-object-hides-a-commit.md): An overwrite of a table from itself dropped another writer's commit if a second thread updated the table's object while its files were listed.
 - [shuffle-by-a-key-that-was-cast-is-refused](shuffle-by-a-key-that-was-cast-is-refused.md): A step that shuffled by a code such as `'250.01'`, and then by its whole part under the same name, failed although it joined nothing.
@@ -593,6 +597,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [stale-iceberg-schema-undoes-a-migration](stale-iceberg-schema-undoes-a-migration.md): If another writer renamed a column and added one of the old name, an overwrite from an object that was loaded earlier moved the values into the new column.
 - [stale-list-still-drops-another-writers-rows](stale-list-still-drops-another-writers-rows.md): An overwrite from an old list of a table's files still removed a later commit's rows whenever the table's history did not show the list's age.
 - [stale-list-undoes-a-row-level-delete](stale-list-undoes-a-row-level-delete.md): An overwrite from a list of a table's files brought back rows that a delete file or a deletion vector had removed.
+- [stale-pandas-unit-or-zone-spoils-the-output](stale-pandas-unit-or-zone-spoils-the-output.md): If a table from pandas had a column replaced by one in another unit or zone, pandas misread the join's output or raised.
 - [stale-path-of-an-imported-file-drops-a-commit](stale-path-of-an-imported-file-drops-a-commit.md): An overwrite from a file that had left the table dropped another writer's rows, if the file was given by a path, a directory or a glob.
 - [stalled-body-is-read-for-ever](stalled-body-is-read-for-ever.md): A ranged read never ended if every reply had its headers and no body.
 - [stalled-success-outlives-a-rollback](stalled-success-outlives-a-rollback.md): On versitygw, a `_SUCCESS` from before a rollback could appear over the files that replaced its own.
@@ -683,10 +688,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [union-with-a-category-loses-the-order](union-with-a-category-loses-the-order.md): The `max` of low < mid < high was `mid` after `UNION ALL SELECT 'low'`.
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
+- [upstream-working-files-cost-a-program-its-rounds](upstream-working-files-cost-a-program-its-rounds.md): A Python program that read a finished output failed, and could not be resumed, after a killed `verify` or a failed `--overwrite` there.
 - [usurped-job-goes-back](usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
 - [uuid-of-a-relation-is-refused-beside-text](uuid-of-a-relation-is-refused-beside-text.md): Once a DuckDB relation kept its UUIDs, they could no longer be joined with text, or committed to a table's string column.
 - [vacuum-during-a-commit](vacuum-during-a-commit.md): If a vacuum removed a job's file between the reading of its footer and the commit, the call succeeded and the table could not be read.
 - [vacuumed-table-is-refused](vacuumed-table-is-refused.md): Once a vacuum had removed a dead file that Lockstep wrote, Lockstep refused to read the table.
+- [variable-of-a-python-wrapper-gets-the-old-answer](variable-of-a-python-wrapper-gets-the-old-answer.md): If `LOCKSTEP_PYTHON` was a script that exports a variable, a job was reported as finished after that variable had changed.
 - [verify-calls-a-right-geometry-wrong](verify-calls-a-right-geometry-wrong.md): `verify --rows-only` called another engine's right output wrong if it had a column of geometries.
 - [verify-calls-a-uuid-and-text-join-wrong](verify-calls-a-uuid-and-text-join-wrong.md): `verify` said that the right output of a join of UUIDs with text was wrong, where the manual says that it refuses such a key.
 - [verify-calls-a-wider-type-wrong](verify-calls-a-wider-type-wrong.md): `verify` called an earlier version's exact output wrong, for a type that only a file without values had asked for.
@@ -719,11 +726,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [workers-that-nobody-can-tell-of](workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.
 - [working-directory-is-a-glob](working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
 - [wrapper-script-is-refused-as-another-build](wrapper-script-is-refused-as-another-build.md): A script that starts a Go program was refused as another build.
+- [wrapper-without-input-loses-the-args](wrapper-without-input-loses-the-args.md): A Go program behind a wrapper that passes on no standard input ran with empty arguments and no `Check`, and committed with status 0.
 - [write-from-a-late-thread-is-lost](write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
 - [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
 - [write-needs-four-times-the-table](write-needs-four-times-the-table.md): A Python step that wrote or sent a table of half of `r.memory` got its worker killed for its memory.
 - [yield-loses-answered-calls](yield-loses-answered-calls.md): A Go program with `Serve` could lose or double work, with status 0, if its job gave its places in the quota back in the middle of a round.
 - [zone-of-dateutil-gets-the-old-answer](zone-of-dateutil-gets-the-old-answer.md): A job that parsed "12:00 JST" with dateutil was resumed under another `TZ`, and committed a mixture.
+- [zone-that-only-the-data-asks-for](zone-that-only-the-data-asks-for.md): A Python job is resumed or reported under another `TZ` if only its data makes NumPy or pandas use local time.
 - [zoned-delta-partition-loses-its-zone](zoned-delta-partition-loses-its-zone.md): If a table had one time as a partition both with and without a zone, an overwrite from its own rows spelt both without.
 - [zoned-nanoseconds-cast-to-the-next-day](zoned-nanoseconds-cast-to-the-next-day.md): A time with a zone in the last 500 ns of a day became the next day's DATE.
 - [zoned-time-minus-months-and-hours](zoned-time-minus-months-and-hours.md): `taken - INTERVAL '1 month 12 hours'` was up to two days off DuckDB's answer near a month's end, if the time had a zone.
