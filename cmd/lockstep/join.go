@@ -39,7 +39,7 @@ unless an input file has been added, changed or removed since.`,
 
   # Keep every variant, and add two columns of the samples
   lockstep join --left data/variants --right data/samples --on sample_id --out annotated --workers 32 \
-      --how left --right-columns population,age
+      --how left --right-columns cohort,age
 
   # Match chr1 with 1, and fail if the catalogue has an allele twice or few of the calls
   lockstep join --left calls --right catalogue --on "replace(chrom, 'chr', '')=chrom,pos,ref,alt" --out known \

@@ -76,7 +76,7 @@ func (p *step) replan() {
 	case s.Crashed:
 		p.SmallSample = p.SmallSample || p.Phase == sampling
 		p.Progress.Overran()
-	case s.Memory < s.Plan.Memory, p.WasViaStore != p.viaStore(), p.Phase == undoing: // which says nothing of the pace
+	case s.Memory < s.Plan.Memory, s.Plan.Exchange != s.Exchange, p.Phase == undoing: // which says nothing of the pace
 	case p.Phase != sampling && p.giveUpForTime():
 	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Dealt.HasNewRows():
 		p.Progress.Overran()

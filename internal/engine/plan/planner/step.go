@@ -48,8 +48,6 @@ type step struct {
 	// Reads is the stored bytes of a rank's rows in the round last planned. Overruns counts the tries at that round that were too long.
 	Reads    float64
 	Overruns int
-	// WasViaStore is the ThroughStore of the round last planned.
-	WasViaStore bool
 	// GivesUp, if not nil, says why the step is given up after its next round, which is undoing.
 	GivesUp *flow.Shortage
 	// NeedsSampling is set while a sampling round could still change the plan.
@@ -226,7 +224,6 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	if p.Phase != finishing {
 		p.Phase = p.nextPhase()
 	}
-	p.WasViaStore = p.viaStore()
 	task := plan.Task{ThroughStore: p.viaStore(), Epoch: p.Progress.Epoch, Away: p.Progress.Away, Position: p.Position, Rationed: p.job.isRationed()}
 	var shares []plan.Share
 	switch p.Phase {
@@ -251,7 +248,7 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 		}
 	}
 	p.addPieces(&task, shares)
-	round.Label, round.Memory, round.Least = p.label(), p.saved.Memory, p.leastFinishing()
+	round.Label, round.Memory, round.Exchange, round.Least = p.label(), p.saved.Memory, p.saved.Exchange, p.leastFinishing()
 	round.Retry = p.catchesUp() || p.Progress.Tables[skew.Build].Open != nil
 	round.Common, err = exactjson.Marshal(task)
 	for _, share := range shares {
