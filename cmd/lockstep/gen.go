@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lockstep/internal/location"
 	"lockstep/internal/programs/workload"
 	"lockstep/store"
 )
@@ -45,8 +46,14 @@ command finishes the tables. The workloads are:
 			if err := spec.Check(cmd.Context()); err != nil {
 				return refusal{err}
 			}
+			table, err := store.Open(cmd.Context(), spec.Out+"/variants")
+			if err == nil {
+				err = location.CheckNotInOutput(cmd.Context(), table)
+			}
+			if err != nil {
+				return refusal{err}
+			}
 			began := time.Now()
-			var err error
 			if job.Workers == 0 {
 				err = workload.Generate(cmd.Context(), spec)
 			} else {

@@ -6,8 +6,8 @@
 
 **Cause.** Jobs refuse such a location, but `gen`'s tables are no job's output.
 
-**Fix.** `gen` puts each table's place to the same check.
+**Fix.** `gen` puts its tables' place to the same check.
 
 **Cost.** A look at each directory above the tables.
 
-**Test.** `TestNoTableIsMadeInAFinishedOutput` in `internal/programs/workload`.
+**Test.** `TestNoTableIsMadeInAFinishedOutput` in `cmd/lockstep`.

@@ -8,7 +8,6 @@ import (
 	"path"
 
 	tables "lockstep/internal/data/table"
-	"lockstep/internal/location"
 	"lockstep/store"
 )
 
@@ -45,18 +44,17 @@ func (s Spec) checkPlace(ctx context.Context) error {
 	} else if begun != nil {
 		return fmt.Errorf("%s holds unfinished tables of another command: repeat that, remove them, or choose another place", s.Out)
 	}
+	out, err := store.Open(ctx, s.Out)
+	if err != nil {
+		return err
+	}
 	for _, t := range s.tables() {
-		place, err := store.Open(ctx, s.Out+"/"+t.name)
+		found, err := out.List(ctx, t.name+"/")
 		if err != nil {
 			return err
 		}
-		if found, err := place.List(ctx, ""); err != nil {
-			return err
-		} else if len(found) > 0 {
-			return fmt.Errorf("%s holds files already: remove it, or choose another place", place.URL(""))
-		}
-		if err := location.CheckNotInOutput(ctx, place); err != nil {
-			return err
+		if len(found) > 0 {
+			return fmt.Errorf("%s holds files already: remove it, or choose another place", out.URL(t.name))
 		}
 	}
 	return nil

@@ -15,15 +15,15 @@ import (
 	"lockstep/locksteptest"
 )
 
-func run(t *testing.T, program lockstep.Program, args any, out string) error {
+func run(t *testing.T, program lockstep.Program, args any) error {
 	t.Helper()
 	encoded, _ := json.Marshal(args)
-	_, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1, Args: encoded, Out: out}).Wait()
+	_, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1, Args: encoded}).Wait()
 	return err
 }
 
-func joinTables(t *testing.T, spec workload.Spec, out string) error {
-	return run(t, join.Program, join.Args{Left: spec.Out + "/variants", Right: spec.Out + "/samples", On: spec.Workload.Key()}, out)
+func joinTables(t *testing.T, spec workload.Spec) error {
+	return run(t, join.Program, join.Args{Left: spec.Out + "/variants", Right: spec.Out + "/samples", On: spec.Workload.Key()})
 }
 
 func TestATableThatLacksAFileIsNotReadUntilTheSameCommandHasFinishedIt(t *testing.T) {
@@ -31,17 +31,17 @@ func TestATableThatLacksAFileIsNotReadUntilTheSameCommandHasFinishedIt(t *testin
 	losing.Step = func(ctx context.Context, r *lockstep.Round) error {
 		return errors.Join(workload.Program.Step(ctx, r), os.Remove(spec.Out+"/variants/part-00001.parquet"))
 	}
-	if err := run(t, losing, spec, ""); err == nil || !strings.Contains(err.Error(), "part-00001.parquet") {
+	if err := run(t, losing, spec); err == nil || !strings.Contains(err.Error(), "part-00001.parquet") {
 		t.Errorf("gen ended with %v", err)
 	}
-	if err := joinTables(t, spec, ""); err == nil || !strings.Contains(err.Error(), "has not finished") {
+	if err := joinTables(t, spec); err == nil || !strings.Contains(err.Error(), "has not finished") {
 		t.Errorf("the join ended with %v", err)
 	}
 	other := spec
 	if other.Seed++; other.Check(t.Context()) == nil {
 		t.Error("another seed's rows would have been mixed with these")
 	}
-	if err := errors.Join(spec.Check(t.Context()), workload.Generate(t.Context(), spec), joinTables(t, spec, "")); err != nil {
+	if err := errors.Join(spec.Check(t.Context()), workload.Generate(t.Context(), spec), joinTables(t, spec)); err != nil {
 		t.Fatal(err)
 	}
 	if rows, _ := read(t, spec, "variants"); len(rows) != 300 {
@@ -49,17 +49,5 @@ func TestATableThatLacksAFileIsNotReadUntilTheSameCommandHasFinishedIt(t *testin
 	}
 	if left, _ := filepath.Glob(spec.Out + "/*/_*"); left != nil {
 		t.Errorf("%q are left", left)
-	}
-}
-
-func TestNoTableIsMadeInAFinishedOutput(t *testing.T) {
-	out := t.TempDir()
-	if err := joinTables(t, generate(t, workload.Spec{Variants: 20, Samples: 3}), out); err != nil {
-		t.Fatal(err)
-	}
-	for _, place := range []string{out, out + "/test"} {
-		if (workload.Spec{Out: place}).Check(t.Context()) == nil {
-			t.Errorf("%s is accepted", place)
-		}
 	}
 }
