@@ -384,6 +384,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [ops-of-slots-or-a-dict-mix-their-values](ops-of-slots-or-a-dict-mix-their-values.md): Ranks that reduced with two objects' methods in different orders got wrong values if the setting was in a slot, a tuple's field or a dict, or the method was wrapped by `functools`.
 - [orders-that-staging-and-partitions-still-lose](orders-that-staging-and-partitions-still-lose.md): `max` went by the wrong order for a DuckDB relation's `BIGNUM`, for an enum that two jobs in a row partitioned by, and for the first of two `ENUM` columns with one name.
 - [origin-of-an-imported-source-is-misjudged](origin-of-an-imported-source-is-misjudged.md): An overwrite from a table's imported source could drop another writer's row, and a nightly overwrite from that source and a new file failed.
+- [other-exchange-is-taken-for-a-long-round](other-exchange-is-taken-for-a-long-round.md): A Go job that 08eb69c1 resumed with `--exchange store` failed, because its `Replan` was called for a reason that it could not tell.
 - [other-outages-are-still-a-round-that-is-too-long](other-outages-are-still-a-round-that-is-too-long.md): A job fails after four lifetimes, long before its timeout, if its workers cannot reach the store or one rank's keep dying.
 - [ops-in-other-orders-pass-behind-super-or-a-decorator](ops-in-other-orders-pass-behind-super-or-a-decorator.md): Ranks that reduced with two objects' methods in different orders got wrong values if the method had a decorator or called `super()`.
 - [out-not-utf8](out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
