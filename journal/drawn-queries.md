@@ -41,4 +41,18 @@ DuckDB now runs each node of the bound tree by itself, without its optimizer. It
 and every operand that no condition guards. A failure is accepted only if one of those fails. The tree is the one from before our optimizer, so a mistake of the binder's in where it puts a value would pass.
 
 This rule excuses none of the 11. It accepts the three drawn queries that were known to fail: 356/1, 83/9 and 107/12. Our first version had no operands, and blamed 144/8 for `nullif(nullif(c, c), c % c + c)`.
-Nothing changes for users: [such a query still fails](bugs/keys-fail-that-duckdb-skips.md). The full 480 seeds have not been run to their end.
+Nothing changes for users: [such a query still fails](bugs/keys-fail-that-duckdb-skips.md).
+
+## All 480 seeds
+
+On small tables each seed has now run to its end: about 19,800 jobs, in three runs on two builds, since the machine was too busy for one. None hung, and none had wrong rows. Four queries failed the test, and pass now.
+
+| Query | Cause | Change |
+|---|---|---|
+| 458/10, 303/30 | DuckDB forgets a `USING`, so its `*` has that column twice | DuckDB then gets the bound tree, spelt out. For those queries the binder is not judged |
+| 426/36 | The judge left out the operands in an aggregate's `FILTER` | It computes them, and those of an aggregate without one |
+| One of seed 472 | A name that two outer queries have was refused as ambiguous in the farther one | The binder looks in the nearer first, and gives the true reason |
+
+With too little memory, 220 seeds ran before time was up. Two showed [a new panic](bugs/computed-hot-key-is-not-spread.md), which is fixed, and the rest passed. So `make drawn-queries` has still not ended as one command.
+
+`make kinds` ran to its end and passed, in 568 s, on the first of those builds.

@@ -10,7 +10,9 @@ One worker got all rows of a heavy key if that key was an expression.
 
 **Fix.** The sampling round computes the key for the rows that it draws, after the table's filter. If that fails it leaves those rows out, and the join reports the error.
 
+Our first version made workers panic on a key that reads no column. Seeds 21 and 55 of the drawn queries with too little memory showed that.
+
 **Cost.** Such a shuffle has a sampling round, as others do. The coordinator's first sample still sees only stored keys, so a lookup of one round is not sampled for them.
 Nor is a query's join whose input has a `WHERE` or another join. That costs only time.
 
-**Test.** `TestTheHeavyValuesOfComputedKeysAreSpread`.
+**Test.** `TestTheHeavyValuesOfComputedKeysAreSpread` and `TestAKeyThatReadsNoColumnStillHasRows`.

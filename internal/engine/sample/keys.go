@@ -45,6 +45,9 @@ func keyed(t *scan.Table, operators []plan.Operator, fields []int) (_ *keyedTabl
 		}
 		k.values, k.needs = append(k.values, e), append(k.needs, e.Columns()...)
 	}
+	if len(k.needs) == 0 { // The key is a constant, and a batch needs a column to have rows.
+		k.needs = []int{0}
+	}
 	slices.Sort(k.needs)
 	k.needs = slices.Compact(k.needs)
 	return k, nil
