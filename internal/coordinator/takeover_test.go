@@ -227,8 +227,8 @@ func TestAReportsTimesIncludeTheTimeWithoutACoordinator(t *testing.T) {
 	}
 }
 
-// A job's first roster cannot fill, and its coordinator is replaced meanwhile. It must not keep its other workers waiting, at a cost.
-// If the quota is the cause, it dismisses them within a minute and waits without them. Otherwise it fails within three.
+// A job's first roster cannot fill, and its coordinator is replaced meanwhile. If the quota is the cause, it dismisses
+// its other workers within a minute and waits without them. Otherwise it fails at the round's timeout.
 func TestCaseATakeoverBeforeTheFirstRosterFills(t *testing.T) {
 	for _, answer := range []error{launch.ErrThrottled, nil} {
 		atQuota := answer != nil

@@ -18,6 +18,16 @@ func TestAFileIsItsJobsOnlyAtItsOwnDepth(t *testing.T) {
 	}
 }
 
+func TestAJobInAFolderBelowHasNoFilesInTheLocation(t *testing.T) {
+	for _, folder := range []string{"sub/", "_sub/", "a=1/sub/"} {
+		for _, partition := range []string{"", "a=1"} {
+			if key := folder + FileKey(1, partition, 7, 3, wire.Attempt{Round: 1}, 0, ".parquet"); JobOf(key) != 0 {
+				t.Errorf("%s is taken for an earlier job's, whose uploads are aborted", key)
+			}
+		}
+	}
+}
+
 func TestFilesOfOnePositionSortAsTheyWereBegun(t *testing.T) {
 	for _, partition := range []string{"", "a=1"} {
 		for _, position := range []int64{7, NoPosition} {

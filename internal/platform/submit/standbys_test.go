@@ -2,13 +2,39 @@ package submit
 
 import (
 	"encoding/json"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lockstep/internal/proto/identity"
+	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
 )
+
+func TestACommandCallsItsStandbys(t *testing.T) {
+	standby := it.Must(net.Listen("tcp4", it.AnyPort))
+	defer standby.Close()
+	calls, result := make(chan error, 1), make(chan *report.Report, 1)
+	go func() {
+		call, err := standby.Accept()
+		if err == nil {
+			err = call.Close()
+		}
+		calls <- err
+	}()
+	site := &scriptedSite{started: map[identity.Role]chan *actor{identity.Coordinator: make(chan *actor, 100), identity.Rendezvous: make(chan *actor, 100)}}
+	job := Job{Authority: it.New().Authority, Watch: func(event.Event) {}, Log: func(string) {}}
+	job.Config.Coordinators = []string{standby.Addr().String()}
+	go func() { result <- Run(t.Context(), site, job) }()
+	own := site.next()
+	if err := it.Await(t, calls); err != nil || own.config().Command == "" {
+		t.Errorf("its standbys know it as %q: %v", own.config().Command, err)
+	}
+	event.NewRecorder(own.Events, "coordinator").Record(event.Event{Kind: event.Ended, Detail: []byte(`{"status":"succeeded"}`)})
+	it.Await(t, result)
+}
 
 func TestACommandWithoutItsStoreWaitsForAStandbyOnlyWhileThatLeads(t *testing.T) {
 	for _, want := range []report.Status{report.Succeeded, report.Failed} {

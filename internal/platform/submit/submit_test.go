@@ -537,6 +537,29 @@ func TestALaterCoordinatorIsToldWhenTheRunBegan(t *testing.T) {
 	})
 }
 
+func TestAnInterruptedCommandCountsTheSavesThatItHasNotHeardOf(t *testing.T) {
+	dir := t.TempDir()
+	out, _ := store.Open(t.Context(), dir)
+	found, err := location.Submit(t.Context(), out, location.Submission{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := joblog.Entry{Number: 1, Job: found.Job, Takeover: &joblog.Takeover{}, Next: &joblog.Plan{}}
+	save := joblog.Entry{Number: 2, Job: found.Job, Save: &joblog.Save{Attempt: wire.Attempt{Round: 1}}, Next: &joblog.Plan{}}
+	err = found.Begin(t.Context(), func(context.Context) error { return nil })
+	if err := errors.Join(err, joblog.Write(t.Context(), out, first), joblog.Write(t.Context(), out, save)); err != nil {
+		t.Fatal(err)
+	}
+	for job, counts := range map[wire.Job]bool{found.Job: true, found.Job + 1: false} {
+		s := supervisor{saved: event.Event{Job: job}}
+		s.job.Config.Out = dir
+		r := s.unlessPublished(t.Context(), &report.Report{Status: report.Failed, Reason: "interrupted"})
+		if (r.RoundsSaved == 1) != counts || r.Status != report.Failed || r.Reason != "interrupted" {
+			t.Errorf("with its own job's log (%t), it has %s after %d rounds: %s", counts, r.Status, r.RoundsSaved, r.Reason)
+		}
+	}
+}
+
 func TestTheLocationHasTheLastWordOnAJobWhoseCoordinatorDidNotSayThatItPublished(t *testing.T) {
 	dir := t.TempDir()
 	out, _ := store.Open(t.Context(), dir)
