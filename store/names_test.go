@@ -60,32 +60,22 @@ func TestNothingIsChangedThroughALinkOutOfADirectory(t *testing.T) {
 	}
 }
 
-func TestASharedFolderKeepsItsNameInANewRelease(t *testing.T) {
-	top, _ := filepath.EvalSymlinks(t.TempDir())
-	for _, release := range []string{top + "/1", top + "/2"} {
-		err := errors.Join(os.MkdirAll(top+"/shared", 0o777), os.MkdirAll(release+"/own", 0o777), os.RemoveAll(top+"/current"),
-			os.Symlink("../shared", release+"/data"), os.Symlink("own", release+"/alias"), os.Symlink(release, top+"/current"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Chdir(top + "/current")
-		for given, from := range map[string]string{"data": top + "/current", "./data/new/*.parquet": top + "/current", "alias": release, "../shared": release} {
-			if got := store.AbsoluteGlob(given); got != filepath.Join(from, given) {
-				t.Errorf("%s is called %s", given, got)
-			}
-		}
-	}
-}
-
-// This shows a known issue, and is expected to fail.
-func TestGapARelativePathBehindLinksCanHaveTwoNames(t *testing.T) {
-	project, link := t.TempDir(), t.TempDir()+"/link"
-	if err := errors.Join(os.Symlink(project, link), os.Symlink(t.TempDir(), project+"/data")); err != nil {
+// A table is listed by one relative path and pinned by others, so all must begin at one name.
+func TestEveryRelativePathBeginsAtOneName(t *testing.T) {
+	project, _ := filepath.EvalSymlinks(t.TempDir())
+	link, shared := t.TempDir()+"/link", t.TempDir()
+	err := errors.Join(os.Symlink(project, link), os.Mkdir(project+"/own", 0o777),
+		os.Symlink(shared, project+"/data"), os.Symlink(shared, project+"/own/data"), os.Symlink("own", project+"/alias"))
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Chdir(link)
-	inAShell := store.Absolute("data")
-	if t.Setenv("PWD", ""); store.Absolute("data") == inAShell {
-		t.Error("this gap has closed, so take it off the known issues")
+	for _, pwd := range []string{link, ""} {
+		t.Setenv("PWD", pwd)
+		for _, given := range []string{".", "own", "alias", "data", "own/data", "./data/new/*.parquet", "{data,own}/*.parquet", "../beside"} {
+			if got := store.AbsoluteGlob(given); got != filepath.Join(project, given) {
+				t.Errorf("with PWD=%s, %s is called %s", pwd, given, got)
+			}
+		}
 	}
 }

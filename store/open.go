@@ -62,7 +62,7 @@ func Absolute(url string) string {
 // symbolic link it is the directory above the link's target.
 func absolutePath(name string) (string, error) {
 	if !filepath.IsAbs(name) {
-		dir, err := startOf(name)
+		dir, err := syscall.Getwd() // os.Getwd would give PWD, as a shell has spelt it.
 		if err != nil {
 			return "", err
 		}
@@ -78,20 +78,6 @@ func absolutePath(name string) (string, error) {
 		at = filepath.Join(at, step)
 	}
 	return at, nil
-}
-
-// startOf returns the working directory, as it is spelt for a relative path. The kernel's spelling is the same however
-// the directory was entered. But files that a link leads out to are not the directory's: they stay the same when a deployment
-// points /app/current at another release. So they are named by PWD, as a shell has spelt it.
-func startOf(relative string) (string, error) {
-	dir, err := syscall.Getwd()
-	if err != nil {
-		return "", err
-	}
-	if target := Canonical(dir + "/" + relative); target == filepath.Join(dir, relative) || strings.HasPrefix(target+"/", dir+"/") {
-		return dir, nil
-	}
-	return os.Getwd()
 }
 
 // Canonical spells a location the same however it was reached, for comparing it with another.

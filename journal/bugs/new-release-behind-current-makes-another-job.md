@@ -1,19 +1,28 @@
-# A new release behind `current` made the same command another job
+# A new release behind `current` makes the same command another job
 
-A command that ran in `/app/current` was refused as another job after a deployment, though its files were the same.
+A command that runs in `/app/current` with a relative input is refused as another job after a deployment, though its files are the same.
 
 **Found by.** An independent test of the operator's tools.
 
-**How it showed.** `current` was a link to a release, in which `data` and `out` were links to shared folders. Once `current` had moved, the command had status 2. Release 08eb69c1 reports the job.
+**How it showed.** `current` was a link to a release, in which `data` and `out` were links to shared folders. Once `current` had moved, the command had status 2. With `--overwrite` it would drop an unfinished job's saved rounds. A Python program's declared inputs are renamed in the same way. Release 08eb69c1 reports both jobs.
 
-**Cause.** [An earlier fix](same-command-behind-a-linked-directory-is-another-job.md) began every relative path at the kernel's name for the working directory. `releases/2/data` is neither the user's spelling nor the files' own.
+**Cause.** [An earlier fix](same-command-behind-a-linked-directory-is-another-job.md) begins every relative path at the kernel's name for the working directory. `releases/2/data` is neither the user's spelling nor the files' own.
 
-**Fix.** A relative path that a link leads out of the working directory begins at `PWD`, as in 08eb69c1. Any other begins at the kernel's name.
+**Not fixed.** A first fix began a path at `PWD` if a link led it out of the directory. It was undone, since [some programs then never ran](python-input-behind-links-never-runs.md). These rules were built and run:
 
-**Options that were weighed, and not built.** Following the links changes what a table is: a glob takes columns from `name=value` folders, and a link may lead elsewhere on each node. Going back to `PWD` altogether brings the earlier bug back.
+| A relative path begins at | A shell, then a scheduler | A deployment | [A deployment, with a glob over links](glob-over-links-is-another-job-after-a-deployment.md) | A Python program's linked input |
+|---|---|---|---|---|
+| The kernel's name (kept) | Right | Refused | Refused | Runs, but is refused after a deployment |
+| `PWD`, if a link leads the path out | Right, unless one does | Right | Refused | Never runs |
+| `PWD` | Refused | Right | Right | Never runs |
 
-**Cost.** The links of each relative path are read once more.
+Pinning a program's inputs under the same name should mend the last column, but no other. No single name of the directory can serve the first two. A scheduler has only the kernel's name, so a shell must use that too, and a deployment changes it.
+The kernel's name was kept because the command, Go programs, a Python program's inputs and the Python package all have it. It also keeps a running job in its release.
 
-**Test.** `TestASharedFolderKeepsItsNameInANewRelease` in `store`.
+**Options that were weighed, and not built.**
 
-**What is left.** A path that leads out by a link depends on how its directory was entered, as in 08eb69c1: a scheduler that sets no `PWD` has the kernel's spelling, and so has the Python package. And a release's own folder of links to shared files is named by its release, which 08eb69c1 did not do. Either is refused as another job. No name can serve every case, so the rest needs a comparison of two jobs' tables by their files, and a location knows arguments only as bytes. `TestGapARelativePathBehindLinksCanHaveTwoNames` in `store` shows the first.
+- Following the path's links changes what a table is: a glob takes columns from `name=value` folders, and a link may lead elsewhere on each node. A wildcard has no one target.
+- Taking `PWD` if the directory has any link that leads out lets an unrelated new link rename every job.
+- A job could record the `PWD` that it began with, and a later command in that directory could take it on. That should serve every column, and is the next thing to try. It changes the claim's format, and the location must be read before the arguments are made. Go programs and the Python package make theirs first.
+
+**Test.** `test/known/testdata/new-release-behind-current-makes-another-job.py` is expected to fail.
