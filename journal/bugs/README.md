@@ -207,6 +207,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [gen-writes-into-a-finished-output](gen-writes-into-a-finished-output.md): `gen --out` a folder of a finished output added rows to it for every reader that takes all folders.
 - [glob-behind-a-linked-directory-gains-a-column](glob-behind-a-linked-directory-gains-a-column.md): After `cd` through a link to `day=2024-01-01`, the glob `*.parquet` has the column `day`, which it lacked in 08eb69c1.
 - [glob-beside-a-table-fails-its-commit](glob-beside-a-table-fails-its-commit.md): A job that read `lake/*/monday.parquet` failed with "has changed since the job read it" when another writer committed to `lake/all`, of which it had read nothing.
+- [glob-over-links-is-another-job-after-a-deployment](glob-over-links-is-another-job-after-a-deployment.md): A command whose table is `{data,data2}/*.parquet`, where both are links to shared folders, is refused as another job after a deployment.
 - [glob-reads-a-failed-spark-append](glob-reads-a-failed-spark-append.md): A glob such as `part*.parquet` or `day*/*.parquet` read the files of a Spark job that had not finished.
 - [go-values-change-without-an-error](go-values-change-without-an-error.md): An infinite date was read as one in the year 5881580, a -0.0 with `omitempty` lost its sign, and a NaN lost its payload.
 - [grid_short_row_hop_limit](grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
@@ -355,7 +356,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [nested-below-a-partition](nested-below-a-partition.md): A job could write below another output's partition, or into one whose `_lockstep` was gone.
 - [nested-delta-variant-becomes-its-bytes](nested-delta-variant-becomes-its-bytes.md): A variant within a struct lost Spark's mark once the struct had gained or renamed a member.
 - [nested-outputs-at-once](nested-outputs-at-once.md): Two jobs, one in a partition of the other, both succeeded if the inner one was slow to plan.
-- [new-release-behind-current-makes-another-job](new-release-behind-current-makes-another-job.md): A command that ran in `/app/current` was refused as another job after a deployment, though its files were the same.
+- [new-release-behind-current-makes-another-job](new-release-behind-current-makes-another-job.md): A command that runs in `/app/current` with a relative input is refused as another job after a deployment, though its files are the same.
 - [newest-entry-lost-in-a-takeover](newest-entry-lost-in-a-takeover.md): After the loss of the log's newest entry, a new coordinator and its workers waited for each other.
 - [no-descriptors-to-start-python](no-descriptors-to-start-python.md): In the largest full mesh, a worker had too few descriptors to start Python again, and the job failed.
 - [no-receive-function-through-the-store](no-receive-function-through-the-store.md): Through the store, `ManyToMany` failed if a rank that is no receiver gave no receive function.
@@ -460,6 +461,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [python-args-that-are-not-utf8](python-args-that-are-not-utf8.md): A Python program's arguments were changed if they were not UTF-8.
 - [python-cuts-a-name-at-a-line-break](python-cuts-a-name-at-a-line-break.md): From Python, a column whose name has a line break was taken for two.
 - [python-finds-another-server](python-finds-another-server.md): The Python package could read from another S3 server than its job.
+- [python-input-behind-links-never-runs](python-input-behind-links-never-runs.md): A Python program failed every time if its relative input was a link out of a working directory that had been entered through a link.
 - [python-output-layouts-make-pyarrow-raise](python-output-layouts-make-pyarrow-raise.md): A Python program committed files that pyarrow could not read as one table.
 - [python-output-of-mixed-numbers-is-refused](python-output-of-mixed-numbers-is-refused.md): A Python program failed for files whose numbers had different types, though they read back exactly.
 - [python-source-pins-the-machine](python-source-pins-the-machine.md): A Python program that touched sys.path had whole folders of the machine hashed as its source.
@@ -595,6 +597,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [spawned-processes-cannot-import](spawned-processes-cannot-import.md): A Python step could not give its functions to processes that were not forked.
 - [staged-success-is-lost](staged-success-is-lost.md): A job failed if the store lost the staged upload of `_SUCCESS`.
 - [staggered-lives-are-never-replanned](staggered-lives-are-never-replanned.md): With `--recovery round`, one death could keep a round that was too long from being planned again.
+- [stale-claim-refuses-outputs-below](stale-claim-refuses-outputs-below.md): A job that is killed between its claim and its log keeps other outputs out of the folders below it, which is left so on purpose.
 - [stale-iceberg-schema-undoes-a-migration](stale-iceberg-schema-undoes-a-migration.md): If another writer renamed a column and added one of the old name, an overwrite from an object that was loaded earlier moved the values into the new column.
 - [stale-list-still-drops-another-writers-rows](stale-list-still-drops-another-writers-rows.md): An overwrite from an old list of a table's files still removed a later commit's rows whenever the table's history did not show the list's age.
 - [stale-list-undoes-a-row-level-delete](stale-list-undoes-a-row-level-delete.md): An overwrite from a list of a table's files brought back rows that a delete file or a deletion vector had removed.
