@@ -29,6 +29,6 @@ A set with no more rows than buckets is not divided, so a hopeless job still end
 **Cost.** What the step has written is written again, and each part can lose a life or two before its rounds are small enough. A job in which one bucket fits a life, and two do not, is now divided too.
 
 That can take long. The first script had 150,000 wide rows on links of 8 Mbit/s, where one pass over them takes 100 s. It no longer failed and went on to spill, but had not ended when we stopped it after ten minutes.
-The script now has 12,000 rows, which get one bucket, and is exact after 80 s. So only the Go test has taken a division into eight to its end.
+The script now has 12,000 rows, which get one bucket, and is exact after 80 s. [A later review](../review-of-changed-tests.md) let the 150,000 rows run: they were exact after 855 s.
 
 **Test.** `TestASetIsDividedIfOneOfItsBucketsOutlastsAWorker`. `make memory` runs [such a sort](../../test/memory/testdata/one-bucket-outlasts-its-worker.py).
