@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/location"
 	"lockstep/internal/programs/workload"
+	"lockstep/internal/report"
 	"lockstep/store"
 )
 
@@ -22,8 +23,8 @@ func genCommand() *cobra.Command {
 		Use:   "gen",
 		Short: "Generate tables to join",
 		Long: `Writes two Parquet tables, OUT/variants and OUT/samples. The same seed gives the
-same rows. With --workers, they do the writing. If it is interrupted, the same
-command finishes the tables. The workloads are:
+same rows. With --workers, they do the writing. Lockstep reads no table that
+gen has not finished. The workloads are:
 
   nightly    unsorted rows that hardly compress; join on sample_id
   annotated  calls sorted by position, with a wide annotation; join on sample_id
@@ -35,13 +36,7 @@ command finishes the tables. The workloads are:
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			spec.Out = store.Absolute(spec.Out)
 			if !cmd.Flags().Changed("seed") {
-				begun, err := spec.Unfinished(cmd.Context())
-				if err != nil {
-					return refusal{err}
-				}
-				if spec.Seed = uint64(rand.Uint32()); begun != nil {
-					spec.Seed = begun.Seed
-				}
+				spec.Seed = uint64(rand.Uint32())
 			}
 			if err := spec.Check(cmd.Context()); err != nil {
 				return refusal{err}
@@ -58,6 +53,9 @@ command finishes the tables. The workloads are:
 				err = workload.Generate(cmd.Context(), spec)
 			} else {
 				_, err = job.runInScratch(cmd.Context(), workload.Program, spec, spec.Out)
+			}
+			if statusOf(err) == report.Refused {
+				spec.GiveBack(cmd.Context())
 			}
 			if err != nil {
 				return err

@@ -194,11 +194,9 @@ func (c *contents) keepManifest(ctx context.Context) error {
 }
 
 // isWorkingFile matches what jobs keep beside their output, the log of a job that checks it, and what doctor tries a store with.
-var isWorkingFile = regexp.MustCompile(`^(?:` + joblog.WorkPrefix + `|` + checkFolder.String() + `|` + doctorsFiles + `)`).MatchString
+var isWorkingFile = regexp.MustCompile(`^(?:` + joblog.WorkPrefix + `|_verify-[0-9a-f]{8}/|` + doctorsFiles + `)`).MatchString
 
 const doctorsFiles = `_bench-collectives-[0-9a-f]{8}/|_parts-[A-Z2-7]{26}$`
-
-var checkFolder = regexp.MustCompile(`^_verify-[0-9a-f]{8}/`)
 
 // besides returns the objects that are neither working files nor the output of
 // job, whose log is nil if it has none.
@@ -211,7 +209,7 @@ func (c *contents) besides(job wire.Job, log *joblog.History) []store.Object {
 	// And the log may lack a file of the job's, if it was restored while a coordinator was about to publish.
 	endings := map[string]bool{}
 	if log != nil && !c.published(log) {
-		endings[".parquet"] = log.Leader != nil
+		endings[".parquet"] = log.Leader != nil && !log.Committed() // Its commit shows all its endings.
 		for _, f := range slices.Concat(log.Files(), log.Withdrawn) {
 			endings[joblog.SuffixOf(f.Key)] = true
 		}

@@ -284,7 +284,7 @@ func (o *Owner) checkPublishable(ctx context.Context, log *joblog.History, earli
 //
 // The earlier files go once the job's own have been hashed. In a directory that is now. S3 shows
 // no byte of an upload before it is published, so there they are returned, to be removed after that.
-func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (left []store.Object, err error) {
+func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (left []store.Object, _ error) {
 	if !o.Overwrite {
 		return nil, o.checkPublishable(ctx, log, nil)
 	}
@@ -324,16 +324,11 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 		// If a later coordinator has rolled the job back, these could be its new files.
 		return nil, cmp.Or(o.checkInCharge(ctx, log), o.stray(foreign[0], nil))
 	case inDirectory:
-		err = o.removeIfInCharge(ctx, log, earlier)
+		return nil, o.removeIfInCharge(ctx, log, earlier)
 	case marked: // It is the last of them.
-		left, err = earlier[:len(earlier)-1], o.removeIfInCharge(ctx, log, earlier[len(earlier)-1:])
-	default:
-		left, err = earlier, o.checkInCharge(ctx, log)
+		return earlier[:len(earlier)-1], o.removeIfInCharge(ctx, log, earlier[len(earlier)-1:])
 	}
-	if err == nil {
-		c.deleteChecks(ctx)
-	}
-	return left, err
+	return earlier, o.checkInCharge(ctx, log)
 }
 
 // publishSuccess takes an inventory if success needs one, unless v names it already.

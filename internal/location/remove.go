@@ -105,18 +105,21 @@ func takeOwnSuccessBack(ctx context.Context, s store.Store, job wire.Job) error 
 
 // checkPolicyAllows fails if a bucket's policy protects a kind of file that is about to be removed. S3 cannot be asked
 // that. So it is told to remove a decoy for each: a hidden key like a file's, with the id zero, which no job has.
+// A policy that lists the keys which may go denies that too, so the same name without the underscore then decides.
 func checkPolicyAllows(ctx context.Context, s store.Store, files []store.Object) error {
 	decoys := map[string]string{}
 	for _, f := range files {
 		if !isSuccess(f) && !store.IsDirectory(s) {
-			decoys[joblog.SuffixOf(f.Key)] = "_" + strings.ReplaceAll(path.Base(f.Key), joblog.JobOf(f.Key).String(), wire.Job(0).String())
+			decoys[joblog.SuffixOf(f.Key)] = strings.ReplaceAll(path.Base(f.Key), joblog.JobOf(f.Key).String(), wire.Job(0).String())
 		}
 	}
-	if len(decoys) == 0 {
-		return nil
-	}
-	if err := s.Remove(ctx, slices.Sorted(maps.Values(decoys))); err != nil {
-		return fmt.Errorf("the earlier output was left whole, since a trial of its removal has failed, which needs s3:DeleteObject: %w", err)
+	for _, key := range slices.Sorted(maps.Values(decoys)) {
+		if s.Remove(ctx, []string{"_" + key}) == nil {
+			continue
+		}
+		if err := s.Remove(ctx, []string{key}); err != nil {
+			return fmt.Errorf("the earlier output was left whole, since a trial of its removal has failed, which needs s3:DeleteObject: %w", err)
+		}
 	}
 	return nil
 }

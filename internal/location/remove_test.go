@@ -141,3 +141,15 @@ func TestABucketThatProtectsParquetFilesKeepsTheEarlierOutput(t *testing.T) {
 		}
 	})
 }
+
+func TestABucketThatLetsOnlyAJobsOwnKeysBeDeletedAllowsAnOverwrite(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		w.finish("earlier", false)
+		p := w.untilCommit("job", true)
+		p.Store = refusing(w.store, "remove", "_part-00001-0001-0-0000000000000000.parquet")
+		w.wakeAll()
+		if w.run(); !w.succeeded(p) {
+			w.violate("it ends with %v", p.err)
+		}
+	})
+}

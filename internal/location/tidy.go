@@ -64,16 +64,6 @@ func (o *Owner) deleteWorkingFiles(ctx context.Context) error {
 	return g.Wait()
 }
 
-// deleteChecks removes the logs of the checks of an output that is being replaced. Until then, one that was killed looks like one that runs.
-func (c *contents) deleteChecks(ctx context.Context) {
-	var last string
-	for _, o := range c.objects {
-		if folder := checkFolder.FindString(o.Key); folder != "" && folder != last {
-			last, _ = folder, c.store.Delete(ctx, folder) // What stays only takes room.
-		}
-	}
-}
-
 // Abandon removes the uploads and checkpoints of a job that has lost its location, and a
 // _SUCCESS that it has left without files. If the location was not emptied, the job keeps all
 // that it needs to go on: the later job may yet be refused, and otherwise tidies up for it.

@@ -34,16 +34,12 @@ func TestABucketLosesTheCopyOfADirectorysStagedFile(t *testing.T) {
 	})
 }
 
-func TestWhatAKilledCheckLeavesGoesWithItsOutput(t *testing.T) {
+func TestAnOverwriteLeavesAFolderThatIsNamedLikeAChecks(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.finish("job", false)
-		_ = w.store.Put(w.Context(), "_verify-0123abcd/_lockstep/in-use")
-		w.submit("job", false, forever)
-		if w.run(); len(w.keys("_verify-")) == 0 {
-			w.violate("the same command has taken the log of a check that may be running")
-		}
-		if w.finish("next", true); len(w.keys("_verify-")) > 0 {
-			w.violate("it has outlived its output")
+		_ = w.store.Put(w.Context(), "_verify-20270109/signed-off.txt")
+		if w.finish("next", true); len(w.keys("_verify-")) == 0 {
+			w.violate("a user's file has gone")
 		}
 	})
 }

@@ -6,10 +6,12 @@ After Ctrl-C, `gen` left some of a table's files, which a query read with status
 
 **Cause.** `gen` publishes each file by itself, and kept no sign of being unfinished.
 
-**Fix.** Each table has `_generating/spec.json` from before its first file until all files of both have been listed. Lockstep refuses to read such a table. The same command writes the rest, with the seed from that file if it names none. Another command is refused.
+**Fix.** Each table has `_generating/` from before its first file until all files of both have been listed. Lockstep refuses to read such a table.
 
-**Not chosen.** To remove the files when `gen` fails. A killed process cannot, and a removal could take somebody else's file.
+**Open.** The same command is still refused, and says to remove the files.
 
-**Cost.** Two writes, two listings and a removal. A repeated command makes every file again.
+**A try that failed.** The mark first held the command, and the same one went on with the tables. That [took other files for its own](gen-takes-other-files-for-its-own.md), and [failed a `gen` that still ran](repeated-gen-fails-the-one-that-runs.md). Doing it rightly needs a claim and a log, as a job has. Removing the files when `gen` fails would not do either: a late worker could then leave one with no mark.
 
-**Test.** `TestATableThatLacksAFileIsNotReadUntilTheSameCommandHasFinishedIt` in `internal/programs/workload`.
+**Cost.** Two writes, two listings and two removals.
+
+**Test.** `TestATableThatLacksAFileIsNeitherReadNorAddedTo` in `internal/programs/workload`. [A script](../../test/known/testdata/interrupted-gen-is-not-resumed.py) shows what is open.

@@ -8,6 +8,6 @@
 
 **Test.** `TestWhatAKilledCheckLeavesDoesNotBlockTheLocation` in `internal/location`.
 
-**Cost.** It is removed only when `--overwrite` replaces the output that it checked, since until then its check may be running. `TestWhatAKilledCheckLeavesGoesWithItsOutput` shows that. We thought of letting each check remove the earlier ones, and having those begin again. Two checks at once would then do the work three times, to save some kilobytes.
+**Cost.** It is never removed, since its check may be running. Removing it with its output [deleted a user's files](overwrite-deletes-a-dated-verify-folder.md). We thought of letting each check remove the earlier ones, and having those begin again. Two checks at once would then do the work three times, to save some kilobytes.
 
 **Test of what is left.** [killed-verify-leaves-its-log.py](../../test/known/testdata/killed-verify-leaves-its-log.py) is expected to fail.

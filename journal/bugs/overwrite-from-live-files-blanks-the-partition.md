@@ -13,3 +13,5 @@ A Delta table that was overwritten from a dataset of its live files lost every v
 **Cost.** The job has run by then. One from a list whose rows really are all in the NULL partition fails too, and the advice works for it.
 
 **Test.** `test_files_that_lack_their_partition_column_do_not_replace_their_table`.
+
+**Widened later,** for [new rows](upsert-from-live-files-still-blanks-the-partition.md) and [Iceberg](imported-iceberg-files-still-blank-the-partition.md).

@@ -21,7 +21,7 @@ def test_files_that_lack_their_partition_column_do_not_replace_their_table(mode)
     lake = Delta()
     lake.create(ROWS.schema, ["site"])
     lake.append(ROWS.take([0, 2]))
-    with pytest.raises(lockstep.Failed, match="'site' would be NULL in every row"):
+    with pytest.raises(lockstep.Failed, match="without its partition column 'site'"):
         copy(pyarrow.dataset.dataset(lake.files()), lake.load(), mode=mode)
     copy(lake.files(), lake.load(), mode=mode)
     assert sorted(lake.read().to_pylist(), key=str) == ROWS.take([0, 2]).to_pylist()
@@ -45,3 +45,26 @@ def test_a_list_of_iceberg_files_may_have_a_space_or_a_null_in_a_partition():
     lake = Iceberg()
     lake.create(ROWS.schema, ["site"]).append(ROWS)
     assert copy(lake.files(), "out").dataset().to_table().sort_by("k").to_pylist() == ROWS.to_pylist()
+
+
+def test_new_rows_do_not_hide_that_the_old_have_lost_their_partition():
+    lake = Delta()
+    lake.create(ROWS.schema, ["site"])
+    lake.append(ROWS[:1])
+    with pytest.raises(lockstep.Failed, match="without its partition column 'site'"):
+        lockstep.join(
+            pyarrow.dataset.dataset(lake.files()), ROWS[1:2], on="k", how="full", out=lake.load(), mode="overwrite", **SMALL
+        )
+    tables = {"old": lake.files(), "new": ROWS[1:]}
+    lockstep.sql("SELECT * FROM old UNION ALL SELECT * FROM new", tables=tables, out=lake.load(), mode="overwrite", **SMALL)
+    assert sorted(lake.read().to_pylist(), key=str) == ROWS.to_pylist()
+
+
+@pytest.mark.parametrize("name", ["score", "s.score"])
+def test_an_iceberg_table_is_not_overwritten_from_files_whose_names_have_moved(name):
+    lake, rows = Iceberg(), pa.table({"score": [10], "s": [{"score": 20}]})
+    lake.create(rows.schema).append(rows)
+    lake.load().update_schema().rename_column(name, "old").commit()
+    lake.load().update_schema().add_column(tuple(name.split(".")), LongType()).commit()
+    with pytest.raises(lockstep.Failed, match=f"whose '{name}' is another column"):
+        copy(lake.files(), lake.load(), mode="overwrite")

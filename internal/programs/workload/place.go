@@ -2,58 +2,29 @@ package workload
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"path"
+	"slices"
 
 	tables "lockstep/internal/data/table"
 	"lockstep/store"
 )
 
-// mark is the key of an object that holds the Spec while a table is being written. Lockstep reads no table that has one.
-func (t table) mark() string { return t.name + "/" + tables.GensWork + "/spec.json" }
+// markPrefix is that of an object which a table has while it is being written. Lockstep reads no such table.
+func (t table) markPrefix() string { return t.name + "/" + tables.GensWork + "/" }
 
-// Unfinished returns the Spec with which the tables in s.Out were begun, or nil if they are finished or absent.
-func (s Spec) Unfinished(ctx context.Context) (*Spec, error) {
-	out, err := store.Open(ctx, s.Out)
-	if err != nil {
-		return nil, err
-	}
-	for _, t := range s.tables() {
-		data, err := out.Get(ctx, t.mark())
-		if errors.Is(err, store.ErrNotFound) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		var begun Spec
-		if err := json.Unmarshal(data, &begun); err != nil {
-			return nil, fmt.Errorf("%s is damaged, so remove its table: %w", out.URL(t.mark()), err)
-		}
-		begun.Out = s.Out
-		return &begun, nil
-	}
-	return nil, nil
-}
+func (t table) mark() string { return t.markPrefix() + "unfinished" }
 
-// checkPlace reports whether the tables' place is free, or has these very tables unfinished.
-func (s Spec) checkPlace(ctx context.Context) error {
-	if begun, err := s.Unfinished(ctx); err != nil || begun != nil && *begun == s {
-		return err
-	} else if begun != nil {
-		return fmt.Errorf("%s holds unfinished tables of another command: repeat that, remove them, or choose another place", s.Out)
-	}
-	out, err := store.Open(ctx, s.Out)
-	if err != nil {
-		return err
-	}
+// checkPlace reports whether the tables' place has nothing but marks.
+func (s Spec) checkPlace(ctx context.Context, out store.Store) error {
 	for _, t := range s.tables() {
 		found, err := out.List(ctx, t.name+"/")
-		if err != nil {
+		switch marked := slices.ContainsFunc(found, func(o store.Object) bool { return o.Key == t.mark() }); {
+		case err != nil:
 			return err
-		}
-		if len(found) > 0 {
+		case marked && len(found) > 1:
+			return fmt.Errorf("%s holds files of a gen that has not finished: wait for that, remove them, or choose another place", out.URL(t.name))
+		case !marked && len(found) > 0:
 			return fmt.Errorf("%s holds files already: remove it, or choose another place", out.URL(t.name))
 		}
 	}
@@ -61,12 +32,9 @@ func (s Spec) checkPlace(ctx context.Context) error {
 }
 
 // begin marks the tables as unfinished.
-func (s Spec) begin(ctx context.Context, out store.Store) error {
-	data, err := json.Marshal(s)
+func (s Spec) begin(ctx context.Context, out store.Store) (err error) {
 	for _, t := range s.tables() {
-		if err == nil {
-			err = out.Put(ctx, t.mark(), data)
-		}
+		err = errors.Join(err, out.Put(ctx, t.mark()))
 	}
 	return err
 }
@@ -85,12 +53,22 @@ func (s Spec) finish(ctx context.Context, out store.Store) error {
 	}
 	for _, f := range s.files() {
 		if !present[f.key] {
-			return fmt.Errorf("%s was written, but is not there: see that all workers share that place, and repeat the command", out.URL(f.key))
+			return fmt.Errorf("%s was written, but is not there: see that all workers share that place, remove the tables, and begin again", out.URL(f.key))
 		}
 	}
-	var err error
+	return s.unmark(ctx, out)
+}
+
+// GiveBack is for a Program that was refused. It removes the marks if no file has been written.
+func (s Spec) GiveBack(ctx context.Context) {
+	if out, err := store.Open(ctx, s.Out); err == nil && s.checkPlace(ctx, out) == nil {
+		_ = s.unmark(ctx, out) // The refusal is what the user needs to hear.
+	}
+}
+
+func (s Spec) unmark(ctx context.Context, out store.Store) (err error) {
 	for _, t := range s.tables() {
-		err = errors.Join(err, out.Delete(ctx, path.Dir(t.mark())+"/"))
+		err = errors.Join(err, out.Delete(ctx, t.markPrefix()))
 	}
 	return err
 }

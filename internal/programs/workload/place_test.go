@@ -26,7 +26,7 @@ func joinTables(t *testing.T, spec workload.Spec) error {
 	return run(t, join.Program, join.Args{Left: spec.Out + "/variants", Right: spec.Out + "/samples", On: spec.Workload.Key()})
 }
 
-func TestATableThatLacksAFileIsNotReadUntilTheSameCommandHasFinishedIt(t *testing.T) {
+func TestATableThatLacksAFileIsNeitherReadNorAddedTo(t *testing.T) {
 	spec, losing := workload.Spec{Out: t.TempDir(), Variants: 300, Samples: 45, Seed: 5, FileRows: 100}, workload.Program
 	losing.Step = func(ctx context.Context, r *lockstep.Round) error {
 		return errors.Join(workload.Program.Step(ctx, r), os.Remove(spec.Out+"/variants/part-00001.parquet"))
@@ -34,20 +34,26 @@ func TestATableThatLacksAFileIsNotReadUntilTheSameCommandHasFinishedIt(t *testin
 	if err := run(t, losing, spec); err == nil || !strings.Contains(err.Error(), "part-00001.parquet") {
 		t.Errorf("gen ended with %v", err)
 	}
+	spec.GiveBack(t.Context())
 	if err := joinTables(t, spec); err == nil || !strings.Contains(err.Error(), "has not finished") {
 		t.Errorf("the join ended with %v", err)
 	}
-	other := spec
-	if other.Seed++; other.Check(t.Context()) == nil {
-		t.Error("another seed's rows would have been mixed with these")
+	if err := spec.Check(t.Context()); err == nil || !strings.Contains(err.Error(), "has not finished") {
+		t.Errorf("the next gen gets %v", err)
 	}
-	if err := errors.Join(spec.Check(t.Context()), workload.Generate(t.Context(), spec), joinTables(t, spec)); err != nil {
-		t.Fatal(err)
+}
+
+func TestARefusedGenLeavesNoMarkAndNeitherDoesAFinishedOne(t *testing.T) {
+	spec, refusing := workload.Spec{Out: t.TempDir(), Variants: 20, Samples: 3}, workload.Program
+	refusing.Step = func(context.Context, *lockstep.Round) error { return lockstep.Refuse(errors.New("no")) }
+	if run(t, refusing, spec) == nil {
+		t.Fatal("it was not refused")
 	}
-	if rows, _ := read(t, spec, "variants"); len(rows) != 300 {
-		t.Errorf("the table has %d rows", len(rows))
-	}
+	spec.GiveBack(t.Context())
 	if left, _ := filepath.Glob(spec.Out + "/*/_*"); left != nil {
 		t.Errorf("%q are left", left)
+	}
+	if err := errors.Join(workload.Generate(t.Context(), spec), joinTables(t, spec)); err != nil {
+		t.Error(err)
 	}
 }

@@ -90,7 +90,11 @@ func (s Spec) Check(ctx context.Context) error {
 	if codecs := []parquet.Codec{parquet.Snappy, parquet.Zstd, parquet.Uncompressed}; s.Codec != "" && !slices.Contains(codecs, s.Codec) {
 		return fmt.Errorf("there is no codec %q: choose from %v", s.Codec, codecs)
 	}
-	return s.checkPlace(ctx)
+	out, err := store.Open(ctx, s.Out)
+	if err != nil {
+		return err
+	}
+	return s.checkPlace(ctx, out)
 }
 
 // Generate writes both tables from this process, on all of its cores.

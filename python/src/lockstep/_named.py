@@ -6,6 +6,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from urllib.parse import unquote
 
 from lockstep import _deleted, _urls
 
@@ -21,7 +22,8 @@ class Named:
         self.name = canonical(argument)
         self.is_list = argument.startswith("@")
         lines = _listed(argument[1:]) if self.is_list else [[argument]]
-        self._deleted = {canonical(name): fields[-1] for name, *fields in lines if fields and fields[-1].startswith("#deleted=")}
+        self._has_schema = any(name in ("#schema", "#columns") for name, *_ in lines[:1])
+        self._values = {canonical(name): fields for name, *fields in lines if fields}
         given = [name for name, *_ in lines if "/_lockstep/" not in name]  # That was in memory.
         self._globs = [_split(name, found.start()) for name in given if (found := WILDCARD.search(name))]
         #: Each name as that of a file or a directory, and where the links lead that it takes in.
@@ -37,7 +39,13 @@ class Named:
 
     def left_out(self, file: str) -> int:
         """Returns a bit for each row of a canonical file that its line marks as deleted."""
-        return _deleted.bits(self._deleted[file]) if file in self._deleted else 0
+        last = self._values.get(file, [""])[-1]
+        return _deleted.bits(last) if last.startswith("#deleted=") else 0
+
+    def gives(self, file: str, column: str) -> bool:
+        """Reports whether a canonical file's line or path has a value for a column."""
+        steps = self._values.get(file, []) + ([] if self._has_schema else file.split("/"))
+        return any(unquote(step).startswith(column + "=") for step in steps)
 
 
 def canonical(name: str) -> str:

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING
 
-from lockstep import _tables
+from lockstep import _misread, _tables
 from lockstep._errors import Failed
 from lockstep._named import WILDCARD, Named, canonical
 
@@ -85,15 +85,11 @@ class Reading:
         if read and (missed := unread or self._missed(read, removed)):
             raise Failed(f"an input has files of {name} but not {min(missed)}, which the commit would remove. {stale}")
 
-    def check_partitions(self, files: Sequence[Written], shape: Shape) -> None:
-        """Raises if the job read the table's files without a partition column that only its log has."""
-        omitted = {column.name for column in shape.columns if column.omitted}
-        for partition, values in zip(shape.partitions, zip(*(file.partition for file in files), strict=True), strict=False):
-            if partition.column in omitted and set(values) == {None} and any(one.among(self._files()) for one in self._plain):
-                raise Failed(
-                    f"the job read files of {self._target.name}, and {partition.column!r} would be NULL in every row, "
-                    "so nothing was committed: give the table itself, since its files lack that column"
-                )
+    def check_columns(self, files: Sequence[Written], shape: Shape) -> None:
+        """Raises if the job read the table's files without what only its log says of their columns."""
+        for named in self._plain:
+            for reason in _misread.reasons(named, sorted(named.among(self._files())), shape, files):
+                raise Failed(f"the job read {reason}, so nothing was committed: give {self._target.name} itself, not its files")
 
     @property
     def has_its_rows(self) -> bool:

@@ -289,7 +289,7 @@ class Write:
                 raise Failed(f"the columns or partitions of {target.name} changed during the job, so nothing was committed")
             if self._mode != "append":
                 self._reading.check(lambda: target.replaced_by(files, self._mode))
-                self._reading.check_partitions(files, shape)
+                self._reading.check_columns(files, shape)
             if missing := self._missing(urls):
                 raise Failed(f"{min(missing)} is gone, as after a vacuum, so nothing was committed: call again")
             before = target.version()

@@ -1,0 +1,13 @@
+# A repeated `gen` took other files for its own
+
+If other tables had been copied over an interrupted `gen`'s, its repeat reported a million rows, and the table had 2,000.
+
+**Found by** an independent test of the fixes. It was a regression.
+
+**Cause.** [A repeated `gen`](interrupted-gen-leaves-half-a-table.md) had been made to go on with unfinished tables. It took any file with one of its names for its own.
+
+**Fix.** That is undone: a place with any file is refused.
+
+**Cost.** None.
+
+**Test.** `TestATableThatLacksAFileIsNeitherReadNorAddedTo` in `internal/programs/workload`.
