@@ -221,3 +221,18 @@ func TestADeploymentKeepsItsFunctionsProcessor(t *testing.T) {
 		t.Errorf("the function now has %v: %v", update.Architectures, err)
 	}
 }
+
+func TestALineThatIsNotUnderstoodSparesAFileThatItNamesTwice(t *testing.T) {
+	defer func(args []string) { os.Args = args }(os.Args)
+	t.Chdir(t.TempDir())
+	for _, words := range [][]string{{"-f", "q.sql"}, {"--flie=./q.sql"}} {
+		if err := os.WriteFile("q.sql", []byte("SELECT 1"), 0o666); err != nil {
+			t.Fatal(err)
+		}
+		os.Args = append([]string{"lockstep", "sql", "--report", "q.sql"}, words...)
+		reportRefusal(sqlCommand(), errors.ErrUnsupported)
+		if after, _ := os.ReadFile("q.sql"); string(after) != "SELECT 1" {
+			t.Errorf("with %q the query has become %q", words, after)
+		}
+	}
+}

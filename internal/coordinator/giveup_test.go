@@ -128,11 +128,22 @@ func TestRanksThatAllLoseTheirUploadsEachGetTheirTries(t *testing.T) {
 	s := newHarness(t, 4)
 	for try := 1; try <= maxStrikes; try++ {
 		for r := range wire.Rank(4) {
-			s.Message(s.ranks[r].conn, control.Up{Failure: &control.Failure{Recovery: control.Replace, Lost: "file"}})
+			s.Message(s.ranks[r].conn, control.Up{Attempt: s.log.Attempt, Failure: &control.Failure{Recovery: control.Replace, Lost: "file"}})
 			s.arrive(Conn(10*try)+Conn(r), r)
 		}
 		if (s.phase == over) != (try == maxStrikes) {
 			t.Fatalf("after %d tries it ends with %q", try, s.ending())
 		}
+	}
+}
+
+func TestAnUploadOfAnAttemptThatIsOverMayBeLost(t *testing.T) {
+	s := newHarness(t, 3)
+	over, lost := s.log.Attempt, &control.Failure{Recovery: control.Replace, Lost: "file"}
+	s.onFailure(0, over, &control.Failure{Recovery: control.Redo})
+	s.onFailure(1, over, lost)
+	s.save()
+	if s.onFailure(2, over, lost); s.held != 3 {
+		t.Errorf("%d of 3 workers are left", s.held)
 	}
 }

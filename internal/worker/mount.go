@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -21,6 +22,14 @@ func (w *worker) openOut(ctx context.Context, url string, lost func(error)) (sto
 	d := sharedDirectory{out, out.URL(joblog.LogPrefix(w.job)), lost}
 	w.hasMount.Store(!launch.Lacks(d.log))
 	return d, nil
+}
+
+// explainAbsence is for a step's error. An input that is not found may lie on the output's mount, and then only this machine lacks it.
+func (w *worker) explainAbsence(err error) error {
+	if d, ok := w.out.(sharedDirectory); ok && errors.Is(err, store.ErrNotFound) {
+		return d.explain(err)
+	}
+	return err
 }
 
 // sharedDirectory is an output that each machine must have mounted. Without the mount, a write would succeed where nobody

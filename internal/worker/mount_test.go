@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -44,5 +45,15 @@ func TestAWorkerWithoutTheMountNeitherWritesNorFindsAnythingLost(t *testing.T) {
 	}
 	if _, err := os.Stat(root); err == nil {
 		t.Error("it has written below the bare mount point")
+	}
+}
+
+func TestAnInputThatAWorkerWithoutTheMountMissesIsNotTakenForRemoved(t *testing.T) {
+	for cause, want := range map[error]control.RecoveryAction{store.ErrNotFound: control.Move, os.ErrInvalid: control.Fail} {
+		r := roundOf(t, it.Must(new(worker).openOut(t.Context(), t.TempDir(), func(error) {})), control.Start{})
+		r.w.Programs = map[string]Program{"": {Step: func(context.Context, *Round) error { return cause }}}
+		if got := control.FailureOf(r.runProgram(), control.Fail).Recovery; got != want {
+			t.Errorf("%v asks for %s", cause, got)
+		}
 	}
 }

@@ -275,7 +275,7 @@ func markFatal(ctx context.Context, err error, url string) error {
 		return lockstep.Fatal(fmt.Errorf("a worker has a copy of %s, which may differ from the file that the job began with: "+
 			"have all nodes share one file system, or put the table on S3. If the file was replaced, start again", url))
 	case errors.Is(err, store.ErrChanged), errors.Is(err, store.ErrNotFound):
-		return lockstep.Fatal(fmt.Errorf("%s was changed or removed after the job began: start again, into a new output location", url))
+		return lockstep.Fatal(fmt.Errorf("%s was changed or removed after the job began: start again, into a new output location (%w)", url, err))
 	}
 	return err
 }
