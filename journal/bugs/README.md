@@ -101,6 +101,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [deaths-of-all-workers-cost-a-takeover](deaths-of-all-workers-cost-a-takeover.md): If all workers died at once and no connection was closed in order, a healthy coordinator resigned, and the round's checkpoints and milestones were made again.
 - [declared-files-panic-the-coordinator](declared-files-panic-the-coordinator.md): The coordinator panicked if every column of a declared input had conflicting types or could not be described, even for a program that opens the files itself.
 - [decoded_time_differs](decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
+- [decoy-fails-an-overwrite-that-may-delete-its-files](decoy-fails-an-overwrite-that-may-delete-its-files.md): Under a policy that lets only `part-*`, `_SUCCESS` and `_lockstep/*` be deleted, every `--overwrite` failed at its end.
 - [deep-note-comes-apart](deep-note-comes-apart.md): A note with a long linked list stopped sharing memory after a takeover.
 - [default-codec-makes-another-job](default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
 - [delete-hides-the-rollback-of-a-txn](delete-hides-the-rollback-of-a-txn.md): A txn whose rows were deleted from a Delta table, which was then restored to before the txn, was still reported as committed.
@@ -204,6 +205,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [gateway-404-keeps-the-earlier-success](gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [gateways-499-ends-a-job](gateways-499-ends-a-job.md): A gateway's status 425, 460 or 499 failed a job, or refused it if it met the first listing.
 - [gen-succeeds-without-a-nodes-files](gen-succeeds-without-a-nodes-files.md): If a launcher's node lacked the shared mount, `gen` wrote that node's files into the empty mount point and exited with 0.
+- [gen-takes-other-files-for-its-own](gen-takes-other-files-for-its-own.md): If other tables had been copied over an interrupted `gen`'s, its repeat reported a million rows, and the table had 2,000.
 - [gen-writes-into-a-finished-output](gen-writes-into-a-finished-output.md): `gen --out` a folder of a finished output added rows to it for every reader that takes all folders.
 - [glob-behind-a-linked-directory-gains-a-column](glob-behind-a-linked-directory-gains-a-column.md): After `cd` through a link to `day=2024-01-01`, the glob `*.parquet` has the column `day`, which it lacked in 08eb69c1.
 - [glob-beside-a-table-fails-its-commit](glob-beside-a-table-fails-its-commit.md): A job that read `lake/*/monday.parquet` failed with "has changed since the job read it" when another writer committed to `lake/all`, of which it had read nothing.
@@ -236,6 +238,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [iceberg-manifest-raises-a-bare-error](iceberg-manifest-raises-a-bare-error.md): A join from Python raised a bare OSError if an Iceberg manifest or a bucket's region could not be read.
 - [iceberg-overwrite-after-a-dropped-partition-column](iceberg-overwrite-after-a-dropped-partition-column.md): If an Iceberg table had once been partitioned by a column that was since dropped, an overwrite ran its whole job and then always failed.
 - [iceberg-truncate-leaves-the-type](iceberg-truncate-leaves-the-type.md): Under Iceberg's `truncate`, the least `long` was committed to a partition in which pyiceberg's filters did not find it.
+- [imported-iceberg-files-still-blank-the-partition](imported-iceberg-files-still-blank-the-partition.md): Files that Iceberg had taken over from Hive lack their partition column, so an overwrite from a dataset of them lost it.
 - [impossible-name-fails-the-commit](impossible-name-fails-the-commit.md): An output file with a name that a directory cannot hold failed only when the job was published.
 - [inner-column-hides-an-outer-tables-alias](inner-column-hides-an-outer-tables-alias.md): A subquery that used `s.id` of an outer table `s` was refused if its own table had a string column `s`.
 - [input-restored-within-a-round](input-restored-within-a-round.md): A Python program committed what it read from an input that was replaced and then restored.
@@ -243,6 +246,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [input-without-etag](input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
 - [interrupted-after-success](interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
 - [interrupted-gen-leaves-half-a-table](interrupted-gen-leaves-half-a-table.md): After Ctrl-C, `gen` left some of a table's files, which a query read with status 0, and its own command was refused.
+- [invalid-line-overwrites-its-query](invalid-line-overwrites-its-query.md): `sql -f q.sql --report q.sql` was refused for `-f`, and its report replaced the query.
 - [job-and-its-copy-share-a-rendezvous](job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
 - [job-outlives-a-terminated-python](job-outlives-a-terminated-python.md): When a scheduler terminated a script, its job ran on unseen, and replaced the earlier output.
 - [job-takes-replies-from-its-copy](job-takes-replies-from-its-copy.md): A job and a copy of its location, resumed at once through one rendezvous, linked to each other's workers and committed each other's replies.
@@ -295,6 +299,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [list-flag-is-cut-at-a-newline](list-flag-is-cut-at-a-newline.md): A list of keys with one on each line was cut after the first, and the join was on that alone.
 - [list-in-a-note-gains-an-element](list-in-a-note-gains-an-element.md): A plan's note that pointed into itself was copied wrongly, with or without a fault.
 - [list-on-the-submitter-fails-a-program](list-on-the-submitter-fails-a-program.md): A program that read `@FILE` with `r.read` failed if the nodes had the listed files and not the list.
+- [listed-iceberg-files-still-undo-a-migration](listed-iceberg-files-still-undo-a-migration.md): After a column was renamed and its name used again, an overwrite from a fresh list of the live files moved its values into the new column.
 - [listed-iceberg-partition-with-a-space-is-refused](listed-iceberg-partition-with-a-space-is-refused.md): The list of live files that a refusal advises was itself refused, saying falsely that a path contradicts its file.
 - [listing-cut-before-its-body](listing-cut-before-its-body.md): A page of a listing that had no body was taken for the last, and files were left out of the join.
 - [listing-repeats-its-first-page](listing-repeats-its-first-page.md): A listing never ended if the store sent the same page again.
@@ -361,6 +366,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [no-descriptors-to-start-python](no-descriptors-to-start-python.md): In the largest full mesh, a worker had too few descriptors to start Python again, and the job failed.
 - [no-receive-function-through-the-store](no-receive-function-through-the-store.md): Through the store, `ManyToMany` failed if a rank that is no receiver gave no receive function.
 - [node-with-an-old-copy-of-a-declared-input](node-with-an-old-copy-of-a-declared-input.md): A Python program whose steps open their declared files committed a sum of two nights, or of half the files, if one node had an old or empty disk.
+- [node-without-the-mount-calls-an-input-changed](node-without-the-mount-calls-an-input-changed.md): If the tables lay on the output's mount, one worker on a node without it failed the join, with advice that threw the saved rounds away.
 - [notes-change-on-the-way](notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
 - [nothing-judged-the-order-of-syncs](nothing-judged-the-order-of-syncs.md): No test failed if a directory was synced too early, or one of its syncs was left out.
 - [ntz-member-beside-a-legacy-date-fails](ntz-member-beside-a-legacy-date-fails.md): A filter on a struct's old `timestamp_ntz` failed the job if another member was a legacy date.
@@ -402,6 +408,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overlapping-refusals-cost-a-job-its-rounds](overlapping-refusals-cost-a-job-its-rounds.md): Two commands with `--overwrite` that were both refused, and overlapped, cost an unfinished job its saved rounds.
 - [overwrite-before-checking-staged](overwrite-before-checking-staged.md): `--overwrite` removed the earlier output before it found that one of its own files was damaged.
 - [overwrite-counts-from-after-its-build](overwrite-counts-from-after-its-build.md): An `--overwrite` deleted an output that was made or restored while it built its program or waited for a list of files.
+- [overwrite-deletes-a-dated-verify-folder](overwrite-deletes-a-dated-verify-folder.md): An overwrite deleted `_verify-20270109/`, with a user's files in it, and said nothing.
 - [overwrite-deletes-through-a-planted-link](overwrite-deletes-through-a-planted-link.md): `--overwrite` deleted files outside its location, through a link that someone had planted there.
 - [overwrite-destroys-half-of-a-protected-output](overwrite-destroys-half-of-a-protected-output.md): `--overwrite` removed `_SUCCESS` and some partitions before it met a folder that it could not write to, and left neither output.
 - [overwrite-drops-saved-rounds](overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
@@ -480,11 +487,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [record-that-minio-cannot-return](record-that-minio-cannot-return.md): A `_SUCCESS`, claim or log entry that MinIO finds damaged is taken for an outage.
 - [redeploy-in-mid-job](redeploy-in-mid-job.md): After a deployment in mid-job, a replacement ran the new code beside the old workers.
 - [redo-forgotten-in-a-takeover](redo-forgotten-in-a-takeover.md): A new coordinator dropped a worker's call for a redo, and the job stood still.
+- [redo-removes-the-files-of-healthy-workers](redo-removes-the-files-of-healthy-workers.md): In a directory, one death in a round that is redone had all other workers replaced, and three deaths failed the job.
 - [reduction-ops-bound-to-other-values](reduction-ops-bound-to-other-values.md): Python ranks that reduced by closures of one function, bound to the same columns in different orders, committed a result that was neither op's.
 - [reductions-in-another-order](reductions-in-another-order.md): Python ranks that gave a reduction different ops got neither's result.
 - [refusal-keeps-the-location](refusal-keeps-the-location.md): A job that was refused for its links kept the location.
 - [refusal-revives-a-void-claim](refusal-revives-a-void-claim.md): After a refusal, a void claim could hide a job, or let its files be removed under `_SUCCESS`.
 - [refused-after-saved-rounds](refused-after-saved-rounds.md): A job that had saved rounds could end as refused.
+- [refused-gen-blocks-its-place](refused-gen-blocks-its-place.md): `gen --workers` that was refused left marks, which refused other commands in that place.
 - [refused-night-blocks-its-table](refused-night-blocks-its-table.md): A job that was refused after its claim left a folder for which every job on the table around it was refused.
 - [refused-overwrite-deletes-output](refused-overwrite-deletes-output.md): A command with `--overwrite` that was refused had already deleted the earlier output.
 - [refused-overwrite-displaces-a-job](refused-overwrite-displaces-a-job.md): A command with `--overwrite` that was refused for its links cost an unfinished job all its saved rounds.
@@ -497,6 +506,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [remade-ties-are-sorted-twice](remade-ties-are-sorted-twice.md): An `ORDER BY` with many ties and a large `LIMIT`, resumed with more memory in a leftover round, committed some rows twice and lost as many, with status 0.
 - [renamed-columns-skip-a-datasets-partition-check](renamed-columns-skip-a-datasets-partition-check.md): A query that reached a dataset's partition column by another name got the value that the file stored, where pyarrow gives the path's.
 - [rendezvous_max_workers](rendezvous_max_workers.md): A rendezvous with `--max-workers 4` served only three workers.
+- [repeated-gen-fails-the-one-that-runs](repeated-gen-fails-the-one-that-runs.md): A second, equal `gen` discarded the uploads of the first.
 - [repeated-txn-gives-a-part-of-its-rows](repeated-txn-gives-a-part-of-its-rows.md): After a compaction, the result of a repeated txn silently gave only those of its files that were left.
 - [repetition-written-as-a-boolean](repetition-written-as-a-boolean.md): A file that fastparquet wrote with `has_nulls="infer"` was joined with other values than it holds.
 - [replaced-null-partition-keeps-rows](replaced-null-partition-keeps-rows.md): `replace-partitions` left a Delta file in place if the log spelled its NULL partition as an empty string, so its rows were doubled.
@@ -512,6 +522,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [report-of-an-env-file-stays-last-nights](report-of-an-env-file-stays-last-nights.md): After a refusal, a report that only an `--env-file` named still said that the job had succeeded.
 - [report-times-leave-out-the-gap](report-times-leave-out-the-gap.md): The times in a report left out the time without a coordinator.
 - [require-direct-fails-where-it-should-refuse](require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
+- [rerun-deletes-a-users-converted-file](rerun-deletes-a-users-converted-file.md): If `_SUCCESS` was gone, the same command deleted any `.parquet` file that had the name of one of its text files.
 - [rerun-passes-over-an-unfinished-night](rerun-passes-over-an-unfinished-night.md): A command that was run again reported last night's result as finished, although its table now held the output of a job that had failed.
 - [reset-delays-a-handover](reset-delays-a-handover.md): A dismissed worker whose connection was reset, and not closed, was waited for as if it might come back, so its successor came 2.5 s after the others.
 - [restore-that-was-cut-short-blocks-its-job](restore-that-was-cut-short-blocks-its-job.md): An unfinished job's own file was taken for a stranger's if it had the wrong size, so that its command was refused.
@@ -692,6 +703,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [union-with-a-category-loses-the-order](union-with-a-category-loses-the-order.md): The `max` of low < mid < high was `mid` after `UNION ALL SELECT 'low'`.
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
+- [upsert-from-live-files-still-blanks-the-partition](upsert-from-live-files-still-blanks-the-partition.md): An overwrite from a dataset of a Delta table's files, joined with new rows, made the old rows' partition column NULL.
 - [upstream-working-files-cost-a-program-its-rounds](upstream-working-files-cost-a-program-its-rounds.md): A Python program that read a finished output failed, and could not be resumed, after a killed `verify` or a failed `--overwrite` there.
 - [usurped-job-goes-back](usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
 - [uuid-of-a-relation-is-refused-beside-text](uuid-of-a-relation-is-refused-beside-text.md): Once a DuckDB relation kept its UUIDs, they could no longer be joined with text, or committed to a table's string column.
