@@ -85,14 +85,7 @@ func (t *keyCounts) draw(ctx context.Context, s *keyedTable, part *scan.Segment,
 	batch, picked, drawn := columnar.NewBatch(read), columnar.NewBatch(read), columnar.NewBatch(s.keySchema)
 	var rows []int32
 	var keys key.Keys
-	return part.Read(ctx, batch, func(first int64) error {
-		for rows = rows[:0]; next < first+int64(batch.Rows()); next = int64(stratum + gap*random.Float64()) {
-			rows = append(rows, int32(next-first))
-			stratum += gap
-		}
-		picked.Reset()
-		picked.Gather(batch, rows)
-		s.keysOf(drawn, picked)
+	count := func() {
 		format.Read(drawn, &keys)
 		for row, hash := range keys.Hashes {
 			if keys.Null[row] {
@@ -104,6 +97,15 @@ func (t *keyCounts) draw(ctx context.Context, s *keyedTable, part *scan.Segment,
 				t.names[class] = format.Text(drawn, row)
 			}
 		}
+	}
+	return part.Read(ctx, batch, func(first int64) error {
+		for rows = rows[:0]; next < first+int64(batch.Rows()); next = int64(stratum + gap*random.Float64()) {
+			rows = append(rows, int32(next-first))
+			stratum += gap
+		}
+		picked.Reset()
+		picked.Gather(batch, rows)
+		s.eachKeys(drawn, picked, count)
 		return nil
 	})
 }

@@ -3,6 +3,7 @@ package sample
 import (
 	"slices"
 
+	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/key"
@@ -23,7 +24,7 @@ type keyedTable struct {
 	keyFormat  *key.Format
 }
 
-func keyed(t *scan.Table, operators []plan.Operator, fields []int) (_ *keyedTable, err error) {
+func keyed(t *scan.Table, operators []plan.Operator, fields []int, memory int64) (_ *keyedTable, err error) {
 	given := t.Schema
 	var values []*expr.Expr
 	for field, stored := range expr.TypesOf(given) {
@@ -39,6 +40,7 @@ func keyed(t *scan.Table, operators []plan.Operator, fields []int) (_ *keyedTabl
 	for i, field := range fields {
 		e := values[field]
 		if e.Op != expr.OpColumn || t.Schema.Fields[e.Index].Type != given.Fields[field].Type {
+			e.Limit(lockstep.ProgramMemory(memory))
 			if k.evaluators[i], err = expr.Compile(e, t.Schema); err != nil {
 				return nil, err
 			}
@@ -53,18 +55,37 @@ func keyed(t *scan.Table, operators []plan.Operator, fields []int) (_ *keyedTabl
 	return k, nil
 }
 
-// keysOf makes dst the keys of those drawn rows that pass the table's filter. If one cannot be computed it gives none: that is for the join to find.
-func (k *keyedTable) keysOf(dst, drawn *columnar.Batch) {
-	dst.Reset()
+// heldKeyBytes is about how much of a computed key's column is held at once. It may be far longer than what it is made of.
+const heldKeyBytes = 1 << 20
+
+// eachKeys makes dst the keys of those drawn rows that pass the table's filter, some at a time, and calls take for each lot.
+// If one cannot be computed it gives no more: that is for the join to find.
+func (k *keyedTable) eachKeys(dst, drawn *columnar.Batch, take func()) {
 	wide := stream.Widen(new(columnar.Batch), drawn, k.Schema, k.Schema.LeavesOf(k.needs))
 	rows := stream.Passing(op.Batch{Batch: drawn, Rejected: k.Filter.Reject(nil, wide)}, new([]int32))
+	for step := len(rows); len(rows) > 0; step = min(step, len(rows)) {
+		switch whole, err := k.keysOf(dst, wide, rows[:step]); {
+		case err != nil:
+			return
+		case whole:
+			take()
+			rows = rows[step:]
+		default:
+			step /= 2
+		}
+	}
+}
+
+// keysOf makes dst the keys of some rows. It gives up if there are several, and they take too much.
+func (k *keyedTable) keysOf(dst, wide *columnar.Batch, rows []int32) (whole bool, err error) {
+	dst.Reset()
 	for i, e := range k.values { // Keys are flat.
 		column := &columnar.Batch{Columns: dst.Columns[i : i+1]}
 		if k.evaluators[i] == nil {
 			column.Gather(&columnar.Batch{Columns: wide.Columns[k.Schema.Fields[e.Index].First:][:1]}, rows)
-		} else if k.evaluators[i].Eval(column.Columns, wide, rows) != nil {
-			dst.Reset()
-			return
+		} else if whole, err = k.evaluators[i].EvalWithin(column.Columns, wide, rows, heldKeyBytes); !whole || err != nil {
+			return false, err
 		}
 	}
+	return true, nil
 }

@@ -98,7 +98,7 @@ func (s *sampler) open() (tables [2]*keyedTable, err error) {
 		table := &q.Tables[stage.Source.Scan.Table]
 		opened, err := scan.Open(table, stage.Source.Scan)
 		if err == nil {
-			tables[side], err = keyed(opened, stage.Operators, keys[side])
+			tables[side], err = keyed(opened, stage.Operators, keys[side], s.round.Memory())
 		}
 		if err != nil {
 			return tables, err
