@@ -470,3 +470,50 @@ def test_like_takes_a_dotted_capital_for_one_character():
     field = {"name": "c", "type": "string", "nullable": True, "metadata": {"__COLLATIONS": {"c": "spark.UTF8_LCASE"}}}
     write_as_spark("t", pa.table({"c": ["İzmir"]}), [field])
     assert answer("SELECT c FROM t WHERE c LIKE '_ZMIR' AND c LIKE 'İZ%'") == ["İzmir"]
+
+
+def test_a_date_constant_beside_a_legacy_timestamp_is_as_old_as_a_timestamp():
+    times = pa.array([datetime.datetime(1800, 1, 1, 0, 5, 9), None])  # Cairo's mean time was +02:05:09.
+    write_as_spark("t", pa.table({"k": [1, 2], "ts": times}), [], legacyDateTime="", legacyINT96="", timeZone="Africa/Cairo")
+    for condition in "= {}", "<= {}", "IN ({}, DATE '2020-01-01')", "BETWEEN DATE '1700-01-01' AND {}":
+        day = condition.format("DATE '1800-01-01'")
+        assert answer(f"SELECT k FROM t WHERE ts {day}") == [1]
+    for function in "coalesce", "greatest":
+        got = answer(f"SELECT {function}(ts, DATE '1753-01-01')::VARCHAR FROM t ORDER BY k")
+        assert got == ["1800-01-01 00:00:00", "1753-01-01 00:00:00"]
+
+
+def test_a_truncated_duration_keeps_its_unit():
+    write_durations()
+    for ms in "ms // 1000 * 1000", "ms // 60000 * 60 * 1000", "round(ms / 1000) * 1000", "ms * 2 // 1000 * 1000":
+        with pytest.raises(lockstep.Refused, match="cast both to BIGINT"):
+            run(f"SELECT k FROM t WHERE {ms} < s")
+        as_in_duckdb(f"SELECT {ms} = ms, {ms} = s * 1000, {ms} / 1000 = s FROM t")
+    as_in_duckdb("SELECT ms // 60000 * 60 < s, s // 60 * 60 * 1000 < ms, s // 60 * 60000 < ms FROM t")
+
+
+def test_categories_of_two_writers_keep_their_order_together():
+    order = ["low", "mid", "high"]
+    enum = pl.DataFrame({"k": 1, "c": pl.Series(order, dtype=pl.Enum(order))})
+    lockstep.sql("SELECT * FROM t", tables={"t": enum}, out="parts", partition_by="c", **QUIET)
+    of_duckdb = duckdb.sql(f"SELECT 1 AS k, unnest({order})::ENUM{tuple(order)} AS c")
+
+    def beside(other, query):
+        result = lockstep.sql(query, tables={"a": enum, "b": other}, out="out", overwrite=True, **QUIET)
+        return result.dataset().to_table()[0].to_pylist()
+
+    for other in in_order(*order), "parts", of_duckdb:
+        assert beside(other, "SELECT c FROM a UNION ALL SELECT c FROM b ORDER BY c")[::2] == order
+        assert beside(other, "SELECT max(coalesce(b.c, a.c)) FROM a JOIN b USING (k)") == ["high"]
+    assert len(beside(in_order("mid", "low"), "SELECT c FROM a UNION ALL SELECT c FROM b")) == 5
+    with pytest.raises(lockstep.Refused, match="ordered categories"):
+        beside(in_order("mid", "low"), "SELECT c FROM a UNION ALL SELECT c FROM b ORDER BY c")
+
+
+def test_json_stays_json_in_a_union_with_literals_that_spell_it():
+    duckdb.sql("""SELECT 1 AS k, '"12"'::JSON AS j""").write_parquet("t.parquet")
+    for other in "'0'", """CASE WHEN k = 1 THEN '"3"' ELSE '4' END""":
+        as_in_duckdb(f"SELECT j::INTEGER, j::BLOB, j FROM (SELECT j FROM t UNION ALL SELECT {other} FROM t)")
+        as_in_duckdb(f"SELECT j FROM (SELECT {other} AS j FROM t UNION ALL SELECT j FROM t) WHERE j <> '4'")
+        as_in_duckdb(f"SELECT count(*) FROM t JOIN (SELECT {other} AS x FROM t) u ON j = x")
+    assert sorted(answer("SELECT j FROM t UNION ALL SELECT 'none' FROM t UNION ALL SELECT '0' FROM t")) == ['"12"', "0", "none"]

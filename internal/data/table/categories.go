@@ -45,6 +45,18 @@ func (p *orderedPart) and(other *orderedPart) *orderedPart {
 	}), chosen: p.chosen && other.chosen}
 }
 
+func (c *Column) isPolarsEnum(path string) bool {
+	hint := c.arrow[path]
+	return hint != nil && enumValues(hint.Field) != ""
+}
+
+// andEnum returns the order of the values of a part and of a Polars enum. An output has them as text.
+func (p *orderedPart) andEnum(enum *Column, path string) *orderedPart {
+	both := p.and(&orderedPart{categories: func() ([]string, error) { return enum.categories(path) }})
+	both.chosen = true
+	return both
+}
+
 // oneOrder unites two lists of categories, if they are the same or both in the order of their text.
 func oneOrder(a, b []string) ([]string, error) {
 	switch {

@@ -216,7 +216,12 @@ func (c *Column) unitePart(path string, a, b *Column, sameType bool) {
 	case theirs.Collation != "", theirs.interval() != "":
 		c.spark[path] = theirs.loosened()
 	}
-	if ours, theirs := a.ordered[path], b.ordered[path]; ours != nil && theirs != nil {
+	switch ours, theirs := a.ordered[path], b.ordered[path]; {
+	case ours != nil && theirs != nil:
 		c.ordered[path] = ours.and(theirs)
+	case ours != nil && b.isPolarsEnum(path):
+		c.ordered[path] = ours.andEnum(b, path)
+	case theirs != nil && a.isPolarsEnum(path):
+		c.ordered[path] = theirs.andEnum(a, path)
 	}
 }

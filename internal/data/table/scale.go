@@ -19,12 +19,30 @@ var noFactors = factors{1, 1}
 // Scaled returns the meaning of a duration's product with a factor, which is NaN if it is not known.
 func (c *Column) Scaled(factor float64) *Column {
 	scaled := *c
-	if scaled.scale, factor = cmp.Or(c.scale, noFactors), math.Abs(factor); factor < 1 {
-		scaled.scale.down *= factor
-	} else if factor > 1 {
-		scaled.scale.up *= factor
-	}
+	scaled.scale = cmp.Or(c.scale, noFactors).times(math.Abs(factor))
 	return &scaled
+}
+
+// times adds a factor. Those that undo each other convert nothing: ms // 1000 * 1000 is in milliseconds again.
+func (f factors) times(factor float64) factors {
+	switch {
+	case isOne(f.down * f.up * factor):
+		return noFactors
+	case isOne(f.down * factor):
+		f.down = 1
+	case isOne(f.up * factor):
+		f.up = 1
+	case factor < 1:
+		f.down *= factor
+	case factor > 1:
+		f.up *= factor
+	}
+	return f
+}
+
+func isOne(product float64) bool {
+	const rounding = 1e-12 // of factors such as 0.001
+	return math.Abs(product-1) < rounding
 }
 
 // IsScaled reports whether the values are a duration's products or quotients.
@@ -65,9 +83,8 @@ func ScaledToOneUnit(a, b *Column) bool {
 
 // reaches reports whether a factor is that of a conversion, or lies beyond it as seen from 1.
 func reaches(factor, conversion float64) bool {
-	const rounding = 1e-12 // of factors such as 0.001
-	left := math.Log(conversion) - math.Log(factor)
-	return math.Abs(left) < rounding || left*math.Log(conversion) < 0
+	left := conversion / factor
+	return isOne(left) || math.Log(left)*math.Log(conversion) < 0
 }
 
 // Ratio returns the meaning of one duration's stored values divided by those of one in another unit.

@@ -1,6 +1,7 @@
 package meaning
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -15,7 +16,7 @@ func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
 	if err := checkRatios(values); err != nil {
 		return nil, err
 	}
-	values, err := convertedByHand(inOneCalendar(inOneEnum(values)))
+	values, err := convertedByHand(inOneCalendar(inOneEnum(besideJSON(values))))
 	if err != nil {
 		return nil, err
 	}
@@ -50,12 +51,28 @@ func coded(c *table.Column) error {
 	return fmt.Errorf("%v, and this would use the number or the bytes that store it: if that is meant, first cast it to BIGINT or BLOB", c)
 }
 
-// inOneEnum makes text of DuckDB's ENUMs, as DuckDB does, unless all values are of the same one.
+// besideJSON makes JSON of the columns that have only literals that spell it, if another of some values is JSON.
+func besideJSON(values []*expr.Expr) []*expr.Expr {
+	at := slices.IndexFunc(values, func(v *expr.Expr) bool { return v.Type.JSON })
+	if at < 0 {
+		return values
+	}
+	isNoJSON := func(text string) bool { return !json.Valid([]byte(text)) }
+	return mapped(values, func(v *expr.Expr) *expr.Expr {
+		if literals := Of(v).Literals(); v.Type.Kind != expr.Varchar || literals == nil || slices.ContainsFunc(literals, isNoJSON) {
+			return v
+		}
+		return with(must(expr.Cast(v, values[at].Type)), Of(v))
+	})
+}
+
+// inOneEnum makes text of DuckDB's ENUMs, as DuckDB does, unless all values have the same categories.
 func inOneEnum(values []*expr.Expr) []*expr.Expr {
 	return mapped(values, func(v *expr.Expr) *expr.Expr {
 		enum := Of(v).Enum()
 		differs := func(other *expr.Expr) bool {
-			return other.Type.Kind != expr.Null && !slices.Equal(Of(other).Enum(), enum)
+			categories, _ := Of(other).Categories() // An order that is not known is another.
+			return other.Type.Kind != expr.Null && !slices.Equal(categories, enum)
 		}
 		if enum != nil && slices.ContainsFunc(values, differs) {
 			return with(v, Of(v).Loosened())
@@ -72,7 +89,8 @@ func inOneCalendar(values []*expr.Expr) []*expr.Expr {
 	}
 	t := values[i].Type
 	differs := func(v *expr.Expr) bool {
-		if v.Literal || v.Type.Kind == expr.Null {
+		// A date from 1582 to 1899 is old only once it is a timestamp.
+		if v.Literal || v.Type.Kind == expr.Null || v.Type.Kind == expr.Date && isConstant(v) && !Of(v).HasProlepticCalendar() {
 			if cast, err := expr.Cast(v, t); err == nil {
 				v = with(cast, nil)
 			}
