@@ -42,7 +42,8 @@ func (d directory) URL(key string) string {
 }
 
 func (d directory) List(ctx context.Context, prefix string) (objects []Object, err error) {
-	err = d.client.withFile(ctx, &d.client.lists, func() error {
+	err = d.client.retryFile(ctx, &d.client.lists, func() error {
+		objects = nil
 		stat := d.followNeeded(ctx, func(key string) {
 			if strings.HasPrefix(key, prefix) {
 				objects = append(objects, Object{Key: key})
@@ -135,7 +136,7 @@ func unlessMissing(err error) error {
 }
 
 func (d directory) Get(ctx context.Context, key string) (data []byte, err error) {
-	err = d.client.withFile(ctx, &d.client.reads, func() (err error) {
+	err = d.client.retryFile(ctx, &d.client.reads, func() (err error) {
 		data, err = os.ReadFile(d.URL(key))
 		return err
 	})
@@ -148,7 +149,7 @@ func (d directory) Get(ctx context.Context, key string) (data []byte, err error)
 
 func (d directory) ReadAt(ctx context.Context, o Object, p []byte, offset int64) error {
 	name := d.URL(o.Key)
-	return d.client.withFile(ctx, &d.client.reads, func() error {
+	return d.client.retryFile(ctx, &d.client.reads, func() error {
 		f, err := os.Open(name)
 		if missing(err) {
 			if link, err := os.Lstat(name); err == nil && o.Version == version(link) {
@@ -216,7 +217,7 @@ func (d directory) write(ctx context.Context, key string, parts [][]byte, place 
 		return errThroughLink(name, d.URL(link))
 	}
 	temp := filepath.Join(filepath.Dir(name), tempPrefix+rand.Text())
-	return d.client.whenRoom(ctx, func() error {
+	return d.client.retryFile(ctx, &d.client.writes, func() error {
 		err := createEmpty(temp)
 		if err == nil {
 			err = d.writeSynced(temp, 0, parts)
@@ -233,7 +234,7 @@ func (d directory) write(ctx context.Context, key string, parts [][]byte, place 
 }
 
 func (d directory) Sync(ctx context.Context, key string) error {
-	return d.client.withFile(ctx, &d.client.writes, func() error {
+	return d.client.retryFile(ctx, &d.client.writes, func() error {
 		err := d.syncNames(d.URL(key))
 		if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
 			return nil // Nothing can have been written here.

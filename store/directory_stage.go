@@ -41,7 +41,7 @@ func stagedKey(name string) string {
 
 func (d directory) Stage(ctx context.Context, key string) (Upload, error) {
 	name := d.URL(path.Join(stagedDir, stagedName(key)))
-	err := d.client.whenRoom(ctx, func() error {
+	err := d.client.retryFile(ctx, &d.client.writes, func() error {
 		// A name that the file system cannot hold would fail only in Publish, when it is too late to choose another.
 		for part := range strings.SplitSeq(key, "/") {
 			if _, err := os.Lstat(d.URL(part)); errors.Is(err, syscall.ENAMETOOLONG) || errors.Is(err, syscall.EINVAL) {
@@ -61,7 +61,7 @@ func (d directory) Stage(ctx context.Context, key string) (Upload, error) {
 
 func (f stagedFile) write(ctx context.Context, p part) error {
 	d := f.directory
-	return d.client.whenRoom(ctx, func() error {
+	return d.client.retryFile(ctx, &d.client.writes, func() error {
 		err := d.writeSynced(f.name, p.offset, p.data)
 		if missing(err) {
 			return fmt.Errorf("writing %s: %w", f.name, errStagedGone)
@@ -83,7 +83,7 @@ func (d directory) Publish(ctx context.Context, s Staged) error {
 	if link := d.linkAbove(s.Key); link != "" {
 		return errThroughLink(name, d.URL(link))
 	}
-	err := d.client.whenRoom(ctx, func() error {
+	err := d.client.retryFile(ctx, &d.client.writes, func() error {
 		err := d.checkFile(ctx, waitsAt(s), s, ErrDamaged)
 		if err == nil {
 			err = os.MkdirAll(filepath.Dir(name), 0o777)
@@ -121,7 +121,7 @@ func waitsAt(s Staged) string {
 }
 
 func (d directory) CheckStaged(ctx context.Context, s Staged) error {
-	err := d.client.withFile(ctx, &d.client.reads, func() error {
+	err := d.client.retryFile(ctx, &d.client.reads, func() error {
 		err := d.checkFile(ctx, waitsAt(s), s, ErrDamaged)
 		if missing(err) {
 			err = d.checkFile(ctx, s.Key, s, ErrExists)
@@ -183,7 +183,8 @@ func (r feedingReader) Read(p []byte) (int, error) {
 }
 
 func (d directory) ListStaged(ctx context.Context, prefix string) (uploads []Staged, err error) {
-	err = d.client.withFile(ctx, &d.client.lists, func() error {
+	err = d.client.retryFile(ctx, &d.client.lists, func() error {
+		uploads = nil
 		return d.walk(stagedDir, "", os.Lstat, func(name string, info fs.FileInfo) error {
 			if handle := strings.TrimPrefix(name, stagedDir+"/"); !info.IsDir() && strings.HasPrefix(stagedKey(handle), prefix) {
 				uploads = append(uploads, Staged{Key: stagedKey(handle), Handle: handle})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"os"
 	"syscall"
@@ -39,10 +40,26 @@ func TestAJobWaitsForRoomInADirectory(t *testing.T) {
 	}
 }
 
-// This known issue is expected to fail.
-func TestGapADirectorysPassingIOErrorIsNotTriedAgain(t *testing.T) {
-	var next error = syscall.EIO
-	if NewClient(Limits{}).whenRoom(WithPatience(t.Context(), jobsPatience), func() (err error) { err, next = next, nil; return err }) == nil {
-		t.Error("this gap has closed, so take it off the known issues")
+func TestAJobWaitsOutADirectorysIOError(t *testing.T) {
+	for failsFor, want := range map[time.Duration]error{roomTimeout / 2: nil, 2 * roomTimeout: syscall.EIO} {
+		for name, use := range map[string]func(context.Context, directory) error{
+			"write": func(ctx context.Context, d directory) error {
+				return stagedFile{d, d.URL("k")}.write(ctx, part{data: [][]byte{{1}}})
+			},
+			"Get":    func(ctx context.Context, d directory) error { _, err := d.Get(ctx, "k"); return err },
+			"ReadAt": func(ctx context.Context, d directory) error { return d.ReadAt(ctx, Object{Key: "k"}, []byte{0}, 0) },
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				d := directory{client: NewClient(Limits{}), root: t.TempDir()}
+				// Nothing is mapped at address 0, so this file's first bytes give EIO.
+				if err := errors.Join(os.WriteFile(d.URL("sound"), []byte("rows"), 0o600), os.Symlink("/proc/self/mem", d.URL("k"))); err != nil {
+					t.Fatal(err)
+				}
+				defer time.AfterFunc(failsFor, func() { os.Rename(d.URL("sound"), d.URL("k")) }).Stop()
+				if err := use(WithPatience(t.Context(), jobsPatience), d); !errors.Is(err, want) {
+					t.Errorf("failing for %v: %s ends with %v", failsFor, name, err)
+				}
+			})
+		}
 	}
 }

@@ -129,15 +129,16 @@ func (c *Client) diagnosing(ctx context.Context, operation func(context.Context)
 // room for the others, so several of these waits follow one another.
 const roomTimeout = retryTimeout / 6
 
-// whenRoom is withFile for a write that can be repeated. A patient caller waits for room.
-func (c *Client) whenRoom(ctx context.Context, write func() error) error {
+// retryFile is withFile for an operation that can be repeated. A patient caller waits for room, and for an I/O error to pass.
+// A failed sync may have dropped the bytes that it was for, so an operation that syncs some must also be the one that writes them.
+func (c *Client) retryFile(ctx context.Context, count *atomic.Int64, operation func() error) error {
 	_, isPatient := ctx.Value(patienceKey{}).(time.Duration)
 	var since time.Time
 	defer c.contact.failing.Delete(&since)
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		err := c.withFile(ctx, &c.writes, write)
-		isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-		if since = cmp.Or(since, time.Now()); !isFull || !isPatient || time.Since(since) > roomTimeout {
+		err := c.withFile(ctx, count, operation)
+		mayPass := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
+		if since = cmp.Or(since, time.Now()); !mayPass || !isPatient || time.Since(since) > roomTimeout {
 			return err
 		}
 		c.contact.failing.Store(&since, failure{since, serverError{err}})
