@@ -125,3 +125,24 @@ func TestFootersThatWouldFillAWorkerAreRefused(t *testing.T) {
 		t.Errorf("the worker is not told to keep few such footers: %.300s", first.Shares[0])
 	}
 }
+
+func TestFootersAreFittedAgainToSmallerWorkers(t *testing.T) {
+	first, err := firstPlan(t, Args{Left: tinyGroups(t, 2000), Right: rowsOf(100, unique).write(t)}, 64<<10*mib)
+	must(t, err)
+	if bytes.Contains(first.Shares[0], []byte("large_footer")) {
+		t.Fatal("the footer is large for the first workers too")
+	}
+	resumed := func(memory int64) (*lockstep.Plan, error) {
+		return Program.Replan(t.Context(), &lockstep.Saved{Plan: first.Last(), Ranks: 1, Limits: lockstep.Limits{Memory: memory}})
+	}
+	next, err := resumed(128 * mib)
+	must(t, err)
+	var task plan.Task
+	must(t, json.Unmarshal(next.Common, &task))
+	if task.Sizes.Footers < 10*mib || !bytes.Contains(next.Shares[0], []byte("large_footer")) {
+		t.Errorf("%d bytes are left for footers, and the worker is told %.300s", task.Sizes.Footers, next.Shares[0])
+	}
+	if _, err := resumed(64 * mib); err == nil || !strings.Contains(err.Error(), "more memory, or write the table with fewer row groups") {
+		t.Errorf("with too little memory: %v", err)
+	}
+}

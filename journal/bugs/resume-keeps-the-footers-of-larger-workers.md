@@ -6,8 +6,15 @@ A join of files with footers of megabytes fails if it is resumed with far less m
 
 **How it showed.** 48 files had 400 row groups of 200 columns each. The job was begun with 8 GiB and resumed with 128 MiB, and three workers in a row were killed.
 
-**Cause.** `fitFooters` runs only for the first plan. Which footers a worker keeps, and the room for them, stay as they were for the first workers.
+**Cause.** `fitFooters` ran only for the first plan. Which footers a worker keeps, and the room for them, stayed as they were for the first workers.
 
-**Open.** No fix has been tried. The catalog would have to keep each footer's size, so that a later plan can decide again.
+**Fix.** The catalog keeps each footer's size. The room for footers is settled again whenever a plan has other memory than the last, also by a ration.
+A piece is marked by the memory that its pass was planned for. Marking the catalog anew was rejected on paper: a mark moves the ends of batches, which must not change within an open pass.
+A resume whose workers are too small for the footers or the columns is refused, as a new job is.
 
-**Test.** [Its script](../../test/known/testdata/slow/resume-keeps-the-footers-of-larger-workers.py) is expected to fail. `make known` runs it.
+**Cost.** Three numbers for each file in the plan's `Constant`.
+
+**Related, and not changed.** Whether an aggregate sorts its rows first is decided once. With 300 sums of 80,000 rows, a job that was begun with 8 GiB and resumed with 128 MiB
+ended with status 0 after 45 s and spilled 744 MB. A new one took 4 s and spilled 14 MB. The limit on the size of a query's expressions is also checked only for the first plan; no run has tried that.
+
+**Test.** `TestFootersAreFittedAgainToSmallerWorkers` in `join`.

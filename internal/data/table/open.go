@@ -221,17 +221,41 @@ func (o *Opener) seriesOf(f File) *parquet.Series {
 	return o.small
 }
 
-// FitFooters marks the files whose footers are large for a worker with so much memory. It returns
-// what a worker needs for those: it may still read one file's rows while it opens the next.
-func (t *Table) FitFooters(memory int64) (kept, opening int64) {
-	var largest, second int64
+// A FooterSize is the memory that a footer takes while it is Kept, and what it takes besides during its Opening.
+type FooterSize struct{ Kept, Opening int64 }
+
+// IsLarge says whether its file has a LargeFooter for a worker with so much memory.
+func (z FooterSize) IsLarge(memory int64) bool { return z.Kept > memory/ShareOfFooters/keptFooters }
+
+// FooterSizes returns one for each of the Files. It is zero for a file of which no rows are read.
+func (t *Table) FooterSizes() []FooterSize {
+	sizes := make([]FooterSize, len(t.Files))
 	for i, f := range t.Files {
-		if size := f.footer.Footprint; len(f.Groups) > 0 && size > memory/ShareOfFooters/keptFooters {
-			t.Files[i].LargeFooter = true
-			largest, second, opening = max(largest, size), max(second, min(largest, size)), max(opening, f.footer.FooterBytes)
+		if len(f.Groups) > 0 && f.footer != nil {
+			sizes[i] = FooterSize{f.footer.Footprint, f.footer.FooterBytes}
+		}
+	}
+	return sizes
+}
+
+// LargeFooters returns what a worker needs for the large ones of a table: it may still read one file's rows while it opens the next.
+func LargeFooters(sizes []FooterSize, memory int64) (kept, opening int64) {
+	var largest, second int64
+	for _, z := range sizes {
+		if z.IsLarge(memory) {
+			largest, second, opening = max(largest, z.Kept), max(second, min(largest, z.Kept)), max(opening, z.Opening)
 		}
 	}
 	return largest + second, opening
+}
+
+// FitFooters marks the files whose footers are large for a worker with so much memory, and returns their LargeFooters.
+func (t *Table) FitFooters(memory int64) (kept, opening int64) {
+	sizes := t.FooterSizes()
+	for i, z := range sizes {
+		t.Files[i].LargeFooter = z.IsLarge(memory)
+	}
+	return LargeFooters(sizes, memory)
 }
 
 func (o *Opener) view(footer *parquet.File, f File) (*parquet.View, error) {

@@ -40,12 +40,13 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 		}
 	}
 	j.Reaches, err = watchInputs(s, sources, q.PartitionBy)
-	if err := cmp.Or(q.check(s.Ranks), err, j.describeOutputs(ctx, q), checkWidth(q.Tables, s.Memory)); err != nil {
+	if err := cmp.Or(q.check(s.Ranks), err, j.describeOutputs(ctx, q), j.checkTables()); err != nil {
 		return nil, nil, err
 	}
-	if j.Setting.Footers, err = fitFooters(q.Tables, s.Memory); err != nil {
-		return nil, nil, err
+	for _, t := range q.Tables {
+		t.in.FitFooters(s.Memory)
 	}
+	j.fitFooters()
 	if len(q.PartitionBy) > 0 { // A sorted output cannot be sorted again if its files turn out too many.
 		keys, err := q.partitionKeys(fieldsOf(q.Root.Schema))
 		if err != nil {

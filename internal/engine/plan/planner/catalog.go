@@ -1,8 +1,10 @@
 package planner
 
 import (
+	"math"
 	"sort"
 
+	"lockstep/internal/data/table"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
@@ -14,6 +16,9 @@ type catalog struct {
 	Files        []plan.Piece
 	Groups       []split.Group
 	Starts, Ends []int64 // by group: its offsets in its file
+	// Footers has one for each of the input's files, and FooterOf the place there of each of Files.
+	Footers  []table.FooterSize
+	FooterOf []int
 
 	sums *split.Offsets
 }
@@ -26,11 +31,17 @@ func (c *catalog) offsets() *split.Offsets {
 }
 
 // pieces returns the parts of files that spans stand for.
-func (c *catalog) pieces(spans ...split.Span) (pieces []plan.Piece) {
+func (c *catalog) pieces(spans ...split.Span) []plan.Piece {
+	return c.piecesFor(math.MaxInt64, spans...)
+}
+
+// piecesFor is pieces for a worker, which may have less memory than the first ones had.
+func (c *catalog) piecesFor(memory int64, spans ...split.Span) (pieces []plan.Piece) {
 	for _, s := range spans {
 		for i := sort.Search(len(c.Files), func(i int) bool { return c.Files[i].To > s.From }); s.Rows() > 0; i++ {
 			p := c.Files[i]
 			p.Span = split.Span{From: s.From, To: min(s.To, p.To)}
+			p.LargeFooter = p.LargeFooter || p.Section == nil && c.FooterOf != nil && c.Footers[c.FooterOf[i]].IsLarge(memory)
 			pieces = append(pieces, p)
 			s.From = p.To
 		}

@@ -90,7 +90,7 @@ func (f Front) Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, err
 // when a round is saved, so the same rows are still to be read.
 func Replan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 	return withRation(s, func(j *job) (*lockstep.Plan, error) {
-		if err := j.Setting.check(s.Ranks); err != nil {
+		if err := cmp.Or(j.Setting.check(s.Ranks), j.checkTables()); err != nil {
 			return nil, lockstep.Refuse(err)
 		}
 		j.Step.replan()

@@ -1,8 +1,10 @@
 package planner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -91,22 +93,40 @@ func Open(ctx context.Context, s *lockstep.Saved, sources []table.Source) ([]*ta
 	return tables, looks.Wait()
 }
 
-// fitFooters returns what the tables' footers take beyond their own share of a worker. It refuses those that alone would fill one.
-func fitFooters(tables []*Table, memory int64) (int64, error) {
+// largeFooters returns what those of some tables need of a worker, and the table that keeps the most.
+func largeFooters(tables []*Table, memory int64) (need int64, larger *Table) {
 	var allKept, mostKept, mostOpening int64
-	var larger *table.Table
 	for _, t := range tables {
-		kept, opening := t.in.FitFooters(memory)
+		kept, opening := table.LargeFooters(t.Catalog.Footers, memory)
 		if allKept, mostOpening = allKept+kept, max(mostOpening, opening); larger == nil || kept > mostKept {
-			larger, mostKept = t.in, kept
+			larger, mostKept = t, kept
 		}
 	}
-	need, room := float64(allKept+mostOpening), plan.PartitionRoom(memory)
-	if need <= room {
-		return max(int64(need)-memory/table.ShareOfFooters, 0), nil
+	return allKept + mostOpening, larger
+}
+
+// fitFooters settles what the tables' footers take beyond their own share of a worker.
+func (j *job) fitFooters() {
+	memory := j.Setting.saved.Memory
+	need, _ := largeFooters(slices.Collect(maps.Values(j.Tables)), memory)
+	j.Setting.Footers = max(need-memory/table.ShareOfFooters, 0)
+}
+
+// checkTables refuses workers that are too small for the tables that are still to be read, however few rows they are given.
+func (j *job) checkTables() error {
+	tables, memory := slices.Collect(maps.Values(j.Tables)), j.Setting.realMemory
+	return cmp.Or(checkWidth(tables, memory), checkFooters(tables, memory))
+}
+
+// checkFooters refuses those that alone would fill a worker.
+func checkFooters(tables []*Table, memory int64) error {
+	need, larger := largeFooters(tables, memory)
+	room := plan.PartitionRoom(memory)
+	if float64(need) <= room {
+		return nil
 	}
-	return 0, fmt.Errorf("the footers of %s need about %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for them: "+
-		"give the workers more memory, or write the table with fewer row groups in a file", larger.Source, need/plan.MiB, memory/plan.MiB, room/plan.MiB)
+	return fmt.Errorf("the footers of %s need about %.0f MiB of memory, and a worker of %d MiB has %.0f MiB for them: "+
+		"give the workers more memory, or write the table with fewer row groups in a file", larger.URL, float64(need)/plan.MiB, memory/plan.MiB, room/plan.MiB)
 }
 
 // checkWidth refuses tables whose columns would fill a worker with no rows in them: each has a place in

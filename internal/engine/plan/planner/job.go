@@ -245,7 +245,9 @@ func resume(s *lockstep.Saved, leastRation int64) (*job, error) {
 	if s.Crashed {
 		j.Setting.Ration.halve(s.Memory)
 	}
-	j.Setting.saved = j.Setting.Ration.apply(*s)
+	if j.Setting.saved = j.Setting.Ration.apply(*s); j.Setting.saved.Memory != s.Plan.Memory {
+		j.fitFooters()
+	}
 	j.link(j.Step, j.spec())
 	return j, nil
 }

@@ -53,7 +53,7 @@ func (p *step) query() plan.Query {
 			continue
 		}
 		q.Sets[at] = s.Sets[at].Set
-		q.Sets[at].Broadcast = &plan.Broadcast{Scan: scan, Pieces: t.Catalog.pieces(split.Span{To: t.Rows}), Operators: pipe.Operators}
+		q.Sets[at].Broadcast = &plan.Broadcast{Scan: scan, Pieces: t.Catalog.piecesFor(p.saved.Memory, split.Span{To: t.Rows}), Operators: pipe.Operators}
 	}
 	add := func(source plan.Source, operators []plan.Operator, sink plan.Sink) {
 		q.Stages = append(q.Stages, plan.Stage{Source: source, Operators: operators, Sink: sink})

@@ -104,12 +104,13 @@ const (
 // addPieces says which parts of which files each morsel of a round is. Work that reads only keys fetches nothing ahead.
 func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 	for at, work := range task.Work {
+		z := cmp.Or(work.Again, &task.Sizes)
 		for _, share := range shares {
 			for i := range share.Morsels[at] {
 				m, side := &share.Morsels[at][i], skew.Side(task.Query.Stages[work.Stage].Source.Scan.Table)
-				m.Pieces = p.tables[side].Catalog.pieces(p.Sides[side].Order.rows(m.PlaceSpan)...)
+				m.Pieces = p.tables[side].Catalog.piecesFor(z.PlannedFor, p.Sides[side].Order.rows(m.PlaceSpan)...)
 				if p.tables[side].prefetches() && (work.Action == plan.Filling || work.Action == plan.Scanning) {
-					m.Pieces = p.Sides[side].fetches(m.Pieces, cmp.Or(work.Again, &task.Sizes), work.Action == plan.Scanning)
+					m.Pieces = p.Sides[side].fetches(m.Pieces, z, work.Action == plan.Scanning)
 				}
 				m.Pieces = plan.TrimDeletions(m.Pieces)
 			}

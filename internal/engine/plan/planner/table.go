@@ -74,14 +74,15 @@ const requestBytes = 128 * plan.KiB
 
 // list makes the Catalog.
 func (t *Table) list() {
-	c, rows := catalog{Files: slices.Grow(t.Catalog.Files[:0], len(t.in.Files))}, int64(0)
+	c, rows := catalog{Files: slices.Grow(t.Catalog.Files[:0], len(t.in.Files)), Footers: t.in.FooterSizes()}, int64(0)
 	t.Stored, t.SmallFiles = 0, 0
-	for _, file := range t.in.Files {
+	for at, file := range t.in.Files {
 		for i, g := range file.Groups {
 			// Bytes in the file cost link time, and bytes in memory CPU time.
 			weight := (g.Bytes + g.Size) / 2
 			if i == 0 || g.First != file.Groups[i-1].First+file.Groups[i-1].Rows {
 				c.Files = append(c.Files, plan.Piece{File: file.File, Span: split.Span{From: rows}, Base: rows - g.First})
+				c.FooterOf = append(c.FooterOf, at)
 				if file.IsSmall() {
 					t.SmallFiles, weight = t.SmallFiles+1, max(weight, requestBytes)
 				}
