@@ -254,6 +254,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [join-beside-its-copy-commits-wrong-rows](join-beside-its-copy-commits-wrong-rows.md): A full join that was resumed beside a copy of its location, through one rendezvous, could write right rows that have a partner as having none.
 - [join-function-of-older-build](join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
 - [json-column-is-escaped-like-a-blob](json-column-is-escaped-like-a-blob.md): Used as text, a JSON column had `\x22` for each quote, so `=` and `LIKE` found no row.
+- [json-in-a-union-with-a-literal-is-text](json-in-a-union-with-a-literal-is-text.md): A JSON column became `VARCHAR` in a `UNION ALL` with a literal that spells JSON, so later casts differed from DuckDB's.
 - [killed-doctor-blocks-its-location](killed-doctor-blocks-its-location.md): What a killed `doctor --scratch OUT` left behind refused every job in `OUT`, even with `--overwrite`.
 - [killed-host-leaves-a-router](killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
 - [killed-verify-blocks-location](killed-verify-blocks-location.md): What a killed `verify` left behind made the location refuse every command.
@@ -284,6 +285,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [legacy-calendar-still-misses-computed-dates](legacy-calendar-still-misses-computed-dates.md): An old date in Spark's legacy calendar did not equal the same date if the query had computed that, as in `d = recent - 719162` or `ts = txt::TIMESTAMP`.
 - [legacy-date-misses-a-date-cast-from-text](legacy-date-misses-a-date-cast-from-text.md): `d = txt::DATE` lost rows before 1582 if Spark had written `d` in its legacy calendar.
 - [legacy-struct-beside-a-computed-date](legacy-struct-beside-a-computed-date.md): Beside a struct of Spark 2 with an old date and an `INT96`, a computed 0001-01-01 was read back as 0001-01-03, and `SELECT *, recent + 1` was refused.
+- [legacy-timestamp-beside-an-old-date-literal](legacy-timestamp-beside-an-old-date-literal.md): A timestamp in Spark's legacy calendar kept its stored value beside a `DATE` constant from 1582 to 1899.
 - [libraries-own-writers-lose-what-pyarrow-kept](libraries-own-writers-lose-what-pyarrow-kept.md): Letting Polars and DuckDB write a table in memory shifted a joined relation's columns, and brought six more regressions, none of which was released.
 - [library-changes-unseen-in-mid-job](library-changes-unseen-in-mid-job.md): A Python job committed rounds of two versions of a library, if a new copy hid the old one, or if a file with hard links was edited and put back within a round.
 - [library-in-a-latin1-folder-gets-the-old-answer](library-in-a-latin1-folder-gets-the-old-answer.md): An edit of a Python library was not noticed if its path was not UTF-8.
@@ -389,6 +391,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [op-of-an-object-with-own-state-is-refused](op-of-an-object-with-own-state-is-refused.md): A right Python program failed if it reduced with a method of an object, and an attribute that the method never used went round the ranks.
 - [opposite_directions](opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
 - [ops-of-slots-or-a-dict-mix-their-values](ops-of-slots-or-a-dict-mix-their-values.md): Ranks that reduced with two objects' methods in different orders got wrong values if the setting was in a slot, a tuple's field or a dict, or the method was wrapped by `functools`.
+- [orders-of-two-writers-unite-as-text](orders-of-two-writers-unite-as-text.md): A Polars enum and another writer's categories of the same order lost it in a union or `coalesce`.
 - [orders-that-staging-and-partitions-still-lose](orders-that-staging-and-partitions-still-lose.md): `max` went by the wrong order for a DuckDB relation's `BIGNUM`, for an enum that two jobs in a row partitioned by, and for the first of two `ENUM` columns with one name.
 - [origin-of-an-imported-source-is-misjudged](origin-of-an-imported-source-is-misjudged.md): An overwrite from a table's imported source could drop another writer's row, and a nightly overwrite from that source and a new file failed.
 - [other-exchange-is-taken-for-a-long-round](other-exchange-is-taken-for-a-long-round.md): A Go job that 08eb69c1 resumed with `--exchange store` failed, because its `Replan` was called for a reason that it could not tell.
@@ -555,6 +558,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [run-with-the-race-detector-is-refused](run-with-the-race-detector-is-refused.md): With GOFLAGS=-race, lockstep run refused a directory.
 - [s3-with-an-old-disk-leaves-a-gap-in-the-log](s3-with-an-old-disk-leaves-a-gap-in-the-log.md): If an S3 server came back some rounds old, the job went on confirming rounds beyond a gap in its log, and none could be resumed.
 - [same-command-behind-a-linked-directory-is-another-job](same-command-behind-a-linked-directory-is-another-job.md): The same command in the same directory was refused as another job, if that directory was reached through a symbolic link.
+- [sample-of-a-key-that-grows-kills-workers](sample-of-a-key-that-grows-kills-workers.md): A join on a computed key that is far longer than its column ran out of memory in its sampling round.
 - [save-needs-five-times-the-state](save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
 - [saved-copy-of-the-log-is-called-a-gap](saved-copy-of-the-log-is-called-a-gap.md): A `log.tgz` or a `log.bak/` beside a job's log failed `status` and the job's command.
 - [saved-go-value-comes-back-changed](saved-go-value-comes-back-changed.md): An `int` in a `map[string]any` came back a `uint64`, and a pointer to a nil slice came back nil, both without an error.
@@ -688,6 +692,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [time-of-day-is-written-as-utc](time-of-day-is-written-as-utc.md): With pyarrow 21, a time of day that a Python step wrote was read back as one in UTC.
 - [torn-report-refuses-every-later-run](torn-report-refuses-every-later-run.md): After a full disk had cut a report short, `lockstep run` refused to write over it.
 - [trickles-add-up-in-a-large-job](trickles-add-up-in-a-large-job.md): In a large job, workers that lost half of their packets were kept for minutes.
+- [truncated-duration-passes-for-converted](truncated-duration-passes-for-converted.md): `ms // 1000 * 1000 = s` compared milliseconds with seconds, and was not refused.
 - [two-failures-a-minute-apart](two-failures-a-minute-apart.md): Two failures a minute apart failed a long transfer that was making progress.
 - [two-iceberg-tables-share-a-txns-files](two-iceberg-tables-share-a-txns-files.md): Two Iceberg tables in one directory got the same files for the same txn, so dropping one destroyed the other's rows.
 - [two-jobs-fail-after-a-refusal](two-jobs-fail-after-a-refusal.md): A refused job that went on, and the job that it had given way to, could both fail after the old output had been removed.
