@@ -27,9 +27,9 @@ const (
 	micros
 )
 
-// A rank searches the first searchedRows of each of the searchedSlices of its share. That is all of any but a
-// huge share, whose program may read only a little of it in each round, and must still have the time for that.
-const searchedSlices, searchedRows = 8, 8 << 20
+// A rank searches the first searchedValues, of all columns together, in each of the searchedSlices of its share. That is about
+// 100 MB. A program may read only a little of a larger share in each round, and must still have the time for that.
+const searchedSlices, searchedValues = 8, 1 << 20
 
 const julianDayOf1970, secondsInDay = 2_440_588, 24 * 60 * 60
 
@@ -120,16 +120,20 @@ func (d *description) chooseUnits(ctx context.Context, r *lockstep.Round, own ru
 	return err
 }
 
-// ruleOut adds, for each field of the table, the units that would change a value in r's first searchedRows.
+// ruleOut adds, for each field of the table, the units that would change a value in r's first searchedValues.
 func (r *Reader) ruleOut(ctx context.Context, units []unit) error {
-	rows := 0
+	searched := 0
 	for batch, err := range r.Batches(ctx) {
-		if err != nil || rows >= searchedRows {
+		if err != nil {
 			return err
 		}
-		rows += batch.Rows()
+		values := 0
 		for i, stored := range r.int96s(batch) {
 			units[r.fields[i]] |= unfit(Int96(stored))
+			values++
+		}
+		if searched += max(values, batch.Rows()*len(r.fields)); searched >= searchedValues { // NULLs take time too.
+			break
 		}
 	}
 	return nil

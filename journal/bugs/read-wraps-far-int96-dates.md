@@ -19,7 +19,7 @@ against its column's unit, and fails the job on one that would change. It also r
 **The sample was replaced.** It missed one far date in a million rows, which failed the job. Now each rank searches the INT96 columns of its share as round 1 begins, and one reduction gives all the same unit.
 Changing the unit only after a miss would cost other tables nothing, but rounds that were saved would have seen another type. `test_one_far_int96_date_among_many_decides_the_unit_also_for_a_replacement` shows it.
 
-**What is left.** A rank searches about 67 million rows at most, so that a program that reads a huge share over many rounds still gets through its first. A far date only beyond those, or one beside nanoseconds in the same column, fails the job. The error first advised a `CAST` to `TIMESTAMP` in `lockstep sql`. The test showed that this
+**What is left.** A rank searches [about 8 million values at most](int96-search-outlasts-the-workers.md), so that a program that reads a huge share over many rounds still gets through its first. A far date only beyond those, or one beside nanoseconds in the same column, fails the job. The error first advised a `CAST` to `TIMESTAMP` in `lockstep sql`. The test showed that this
 passes INT96 through, so it now advises a filter, or DuckDB.
 
 **Cost.** One more read of the INT96 columns in round 1, only for Python programs on tables with INT96. Batches that have a column in microseconds are decoded twice.

@@ -254,6 +254,15 @@ def test_one_far_int96_date_among_many_decides_the_unit_also_for_a_replacement(w
     assert max(run(program, "t", workers=workers).dataset().to_table()["at"].to_pylist()) == times[-1]
 
 
+def test_the_search_for_far_int96_dates_does_not_grow_with_the_columns():
+    """The unit shows that the last row was not looked at."""
+    near, far = (pa.scalar(datetime.datetime(year, 1, 1)) for year in (2020, 9999))
+    times = pa.chunked_array([pa.repeat(near, 999_999), pa.repeat(far, 1)])
+    options = {"use_deprecated_int96_timestamps": True, "store_schema": False, "row_group_size": 10_000}
+    write("t/a.parquet", {f"t{i}": times for i in range(24)}, **options)
+    run("def step(r): assert r.read(r.args).schema[0].type.unit == 'ns'", "t", workers=1)
+
+
 def test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works():
     write("t/a.parquet", {"at": pa.array([1], "timestamp[ns]")}, use_deprecated_int96_timestamps=True, store_schema=False)
     write("t/b.parquet", {"at": [datetime.datetime(9999, 12, 31)]}, use_deprecated_int96_timestamps=True, store_schema=False)
