@@ -108,8 +108,15 @@ var (
 	// isHidden matches what readers of tables pass over. A name with "=" is a partition's.
 	isHidden = regexp.MustCompile(`(^|/)(\.|_[^/=]*(/|$))`).MatchString
 	// isWorking matches what a job or a verification keeps in an output, which stays the same meanwhile.
-	isWorking = regexp.MustCompile(`(^|/)(_lockstep|_verify-[0-9a-f]{8}|` + tempPrefix + `[^/]*)(/|$)`).MatchString
+	// A verification adds only _SUCCESS to its log. Anything else in a folder with such a name is a user's.
+	isWorking = regexp.MustCompile(`(^|/)((_lockstep|` + tempPrefix + `[^/]*)(/|$)|_verify-[0-9a-f]{8}/(_SUCCESS)?$)`).MatchString
 )
+
+// mayEnter reports whether a local directory's files can be opened by name, which does not take the right to list them.
+func mayEnter(dir string) bool {
+	_, err := os.Stat(dir + "/.")
+	return err == nil
+}
 
 func listMarked(ctx context.Context, root, glob string) (objects []Object, m Marks, _ error) {
 	s, err := Open(ctx, Absolute(root))
@@ -117,7 +124,7 @@ func listMarked(ctx context.Context, root, glob string) (objects []Object, m Mar
 		return nil, m, err
 	}
 	prefix, written := glob[:max(strings.IndexAny(glob, Wildcards+`\`), 0)], map[string]time.Time{}
-	ctx = WithUnneeded(ctx, func(dir string) bool { return isHidden(dir) || !GlobMayEnter(glob, dir) })
+	ctx = WithUnneeded(ctx, func(dir string) bool { return isHidden(dir) && !mayEnter(s.URL(dir)) || !GlobMayEnter(glob, dir) })
 	if b, ok := s.(*bucket); ok {
 		objects, err = b.list(ctx, prefix, written)
 	} else {

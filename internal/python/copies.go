@@ -7,7 +7,9 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"lockstep"
@@ -21,23 +23,35 @@ import (
 type localInput struct {
 	// Declared is its place in Args.Inputs.
 	Declared int
+	// URLs name the files. An @FILE is one localInput, and what it lists is another.
+	URLs packedURLs
 	// Sizes is a hash of their names and sizes, and Versions of their versions, which no copy shares.
 	Sizes, Versions string
-	// IsList says that it is an @FILE. A worker may lack that, since r.read does not need it, and checks the listed files by itself.
+	// IsList says that it is an @FILE. A worker may lack that, since r.read does not need it.
 	IsList bool
 }
 
-// local returns the files of a declared input that are not in a bucket.
-func (l listing) local(declared int) []store.Object {
-	return slices.DeleteFunc(slices.Concat(l.lists[declared], l.byInput[declared]), func(o store.Object) bool { return !path.IsAbs(o.Key) })
+// packedURLs are compressed, since every plan has them and a list may be long.
+type packedURLs []byte
+
+func pack(urls []string) packedURLs { return s2.EncodeBetter(nil, []byte(strings.Join(urls, "\x00"))) }
+
+func (p packedURLs) unpack() []string {
+	joined, _ := s2.Decode(nil, p) // Without them no file is found, which fails the job.
+	return strings.Split(string(joined), "\x00")
 }
 
 func (l listing) localInputs() (all []localInput) {
-	for i := range l.byInput {
-		if files := l.local(i); len(files) > 0 {
-			sizes, versions := describe(files)
-			all = append(all, localInput{i, sizes, versions, len(l.lists[i]) > 0})
+	add := func(in localInput, files []store.Object) {
+		files = slices.DeleteFunc(slices.Clone(files), func(o store.Object) bool { return !path.IsAbs(o.Key) })
+		if len(files) > 0 {
+			in.Sizes, in.Versions = describe(files)
+			all = append(all, in)
 		}
+	}
+	for i := range l.byInput {
+		add(localInput{Declared: i, URLs: pack(l.localURLs[^i]), IsList: true}, l.lists[i])
+		add(localInput{Declared: i, URLs: pack(l.localURLs[i])}, l.byInput[i])
 	}
 	return all
 }
@@ -71,7 +85,8 @@ func contentsOf(ctx context.Context, files []store.Object) (string, error) {
 
 // An inputCopy is what a worker has in place of a localInput.
 type inputCopy struct {
-	Declared int
+	// Local is its place in watch.Local.
+	Local int
 	// Contents is empty if even the names or the sizes differ.
 	Contents string
 }
@@ -84,17 +99,17 @@ type ownInputs struct {
 }
 
 // look reports whether a step may have seen other files than those of the first look.
-func (own *ownInputs) look(ctx context.Context, directory string, declared []string, wanted []localInput) (touched bool, _ error) {
+func (own *ownInputs) look(ctx context.Context, directory string, wanted []localInput) (touched bool, _ error) {
 	now, isFirst := ownInputs{copies: own.copies}, own.versions == ""
-	for _, in := range wanted {
-		files, marks := listLocal(ctx, directory, declared[in.Declared])
+	for i, in := range wanted {
+		files, marks := listLocal(ctx, directory, in.URLs)
 		sizes, versions := describe(files)
 		now.versions += versions
 		now.marks.Add(marks)
 		if !isFirst || versions == in.Versions || in.IsList && len(files) == 0 {
 			continue
 		}
-		other := inputCopy{Declared: in.Declared}
+		other := inputCopy{Local: i}
 		if sizes == in.Sizes {
 			var err error
 			if other.Contents, err = contentsOf(ctx, files); err != nil {
@@ -107,15 +122,12 @@ func (own *ownInputs) look(ctx context.Context, directory string, declared []str
 	return touched, ctx.Err()
 }
 
-// listLocal is listing.local for one input, and asks no bucket. What cannot be listed is missing.
-func listLocal(ctx context.Context, directory, declared string) (files []store.Object, marks store.Marks) {
-	urls, _, _ := withListed(directory, []string{declared})
-	for _, url := range urls {
-		if path.IsAbs(store.Absolute(url)) {
-			objects, marked, _ := store.ListMarkedFrom(ctx, directory, url)
-			files = append(files, objects...)
-			marks.Add(marked)
-		}
+// listLocal returns the files of a localInput. What cannot be listed is missing.
+func listLocal(ctx context.Context, directory string, urls packedURLs) (files []store.Object, marks store.Marks) {
+	for _, url := range urls.unpack() {
+		objects, marked, _ := store.ListMarkedFrom(ctx, directory, url)
+		files = append(files, objects...)
+		marks.Add(marked)
 	}
 	return files, marks
 }
@@ -124,17 +136,18 @@ func listLocal(ctx context.Context, directory, declared string) (files []store.O
 func (w *watch) checkCopies(ctx context.Context, args Args, reports []stepReport) error {
 	for rank, report := range reports {
 		for _, other := range report.Copies {
+			in := w.Local[other.Local]
 			if other.Contents != "" && !slices.Contains(w.Copies, other) {
-				files, _ := listLocal(ctx, w.Directory, args.Inputs[other.Declared])
+				files, _ := listLocal(ctx, w.Directory, in.URLs)
 				contents, err := contentsOf(ctx, files)
 				if err != nil {
 					return err
 				}
-				w.Copies = append(w.Copies, inputCopy{other.Declared, contents})
+				w.Copies = append(w.Copies, inputCopy{other.Local, contents})
 			}
 			if !slices.Contains(w.Copies, other) {
 				return lockstep.Fatal(fmt.Errorf("rank %d, on %s, does not have the same files in %s as the machine that submitted the job: "+
-					"give every node those files at the same paths, or put them on S3", rank, report.Host, args.Inputs[other.Declared]))
+					"give every node those files at the same paths, or put them on S3", rank, report.Host, args.Inputs[in.Declared]))
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"strings"
 
@@ -178,6 +179,8 @@ type listing struct {
 	marks store.Marks
 	// byInput has the files of each declaration. Those of an @FILE are the ones that it lists, and lists has the file itself.
 	byInput, lists [][]store.Object
+	// localURLs has those that are not in a bucket, by the inputOf of withListed.
+	localURLs map[int][]string
 }
 
 func listInputs(ctx context.Context, directory string, declared []string) (l listing, _ error) {
@@ -200,7 +203,11 @@ func listInputs(ctx context.Context, directory string, declared []string) (l lis
 		return l, err
 	}
 	l.byInput, l.lists = make([][]store.Object, len(declared)), make([][]store.Object, len(declared))
+	l.localURLs = map[int][]string{}
 	for i, objects := range found {
+		if path.IsAbs(objects[0].Key) {
+			l.localURLs[inputOf[i]] = append(l.localURLs[inputOf[i]], urls[i])
+		}
 		l.marks.Add(marked[i])
 		for _, o := range objects {
 			l.files = append(l.files, lockstep.Input{Name: o.Key, Version: fmt.Sprint(o.Size, " ", o.Version)})

@@ -19,6 +19,12 @@ def put_reader(url):
     put("home/program.py", f"# lockstep-input: {url}\ndef step(r): r.write(r.read('{url}'))")
 
 
+def unprivileged_status():
+    unprivileged = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] * (os.getuid() == 0)
+    command = [*unprivileged, "lockstep", "run", "home/program.py", "--out=out", "--workers=1", "--no-namespaces"]
+    return subprocess.run(command, check=False).returncode
+
+
 def test_a_node_needs_no_list_to_read_the_files_in_it():
     """A path through /proc stands for one that leads to each node's own disk."""
     put_reader("@/proc/self/cwd/list")
@@ -42,9 +48,7 @@ def test_the_working_files_in_another_job_s_output_are_no_input(url):
 def test_only_a_hidden_folder_may_be_barred(folder, status):
     put_reader("t")
     os.mkdir(f"t/{folder}", 0)
-    unprivileged = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] * (os.getuid() == 0)
-    command = [*unprivileged, "lockstep", "run", "home/program.py", "--out=out", "--workers=1", "--no-namespaces"]
-    assert subprocess.run(command, check=False).returncode == status
+    assert unprivileged_status() == status
 
 
 @pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="a step that opened the path itself would find nothing")
@@ -54,3 +58,29 @@ def test_gap_a_node_needs_no_directory_that_an_input_only_leads_out_of(monkeypat
     launcher = f"""cd /; unshare -rm sh -c 'mount -t tmpfs none {os.path.abspath("local")} && exec "$@"' -"""
     monkeypatch.chdir("local/run")
     lockstep.run("home/program.py", out=os.path.abspath("../../out"), workers=1, launcher=launcher, advertise="127.0.0.1")
+
+
+def test_a_hidden_folder_that_can_be_entered_must_be_listed():
+    put_reader("t")
+    os.mkdir("t/_ref", 0o111)
+    assert unprivileged_status() == 2
+
+
+def test_a_user_s_folder_counts_though_it_is_named_like_a_verification_s():
+    put("t/_verify-20270108/passed", "old")
+    fail_in_round_two("# lockstep-input: t", "1")
+    put("t/_verify-20270108/passed", "newer")
+    with pytest.raises(lockstep.Refused, match="passed"):
+        run()
+
+
+def test_a_node_without_the_list_must_have_the_bytes_of_the_files_in_it():
+    step = "def step(r): r.write(dict(v=[int(open('v').read())]))"
+    put("home/program.py", f"# lockstep-input: @/proc/self/cwd/list\n{step}")
+    put("list", "/proc/self/cwd/v")
+    put("v", "7")
+    put("node/v", "1")
+    with pytest.raises(lockstep.Failed, match="does not have the same files"):
+        answer("cd node; exec")
+    put("node/v", "7")
+    assert answer("cd node; exec") == [7]
