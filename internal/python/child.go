@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -47,7 +46,7 @@ type child struct {
 	record      []byte
 	libraries   library.Reader
 	environment environment
-	// named keeps what namedByScript has found, by its argument.
+	// named keeps what namedVariables has found, by its argument.
 	named map[bool][]string
 }
 
@@ -101,9 +100,7 @@ func command(ctx context.Context, source Source) *exec.Cmd {
 	job, _ := exactjson.MarshalWith(source, inHex) // It has only strings.
 	// The start-up code comes through the environment, so that ps shows the program instead.
 	cmd := exec.CommandContext(ctx, library.Interpreter(), "-u", "-P", "-c", "import os; exec(os.environ.pop('LOCKSTEP_START'))", source.Modules[source.Main].Path)
-	// NumPy and pyarrow would otherwise start a thread for each core of the machine.
-	defaults := []string{library.HashSeed, "OMP_NUM_THREADS=" + strconv.Itoa(runtime.GOMAXPROCS(0))}
-	cmd.Env = slices.Concat(defaults, os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._start"].Source)})
+	cmd.Env = slices.Concat(library.Defaults(runtime.GOMAXPROCS(0)), os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._start"].Source)})
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(job), os.Stderr, os.Stderr // The worker's own output is its events.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error {

@@ -2,6 +2,7 @@ package python
 
 import (
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -38,10 +39,20 @@ func (e environment) news(told orders, python library.Environ, names []string) e
 	return news
 }
 
-// namedByScript returns the namedVariables that were set on the way from the worker to its Python.
-func (c *child) namedByScript(python library.Environ, unseen bool) []string {
+// inCapitals matches what is spelled as variables usually are.
+var inCapitals = regexp.MustCompile(`^[A-Z][A-Z0-9_]+$`).MatchString
+
+// namedVariables returns those that count without a look-up: TZ and the names that the program spells in capitals, also if they are not set,
+// and any other that was set on the way from the worker to its Python. A mere prefix could match what a launcher says of its session.
+func (c *child) namedVariables(python library.Environ, unseen bool) []string {
 	if _, has := c.named[unseen]; !has {
-		c.named[unseen] = slices.DeleteFunc(c.args.namedVariables(python, unseen), func(name string) bool { return python[name] == os.Getenv(name) })
+		names := slices.DeleteFunc(c.args.namedVariables(python, unseen), func(name string) bool { return name != "TZ" && python[name] == os.Getenv(name) })
+		for _, word := range wordsIn(c.args.ownText()) {
+			if unseen && inCapitals(word) && isSetting(word) {
+				names = append(names, word)
+			}
+		}
+		c.named[unseen] = names
 	}
 	return c.named[unseen]
 }

@@ -109,12 +109,7 @@ const shortestPrefix = 3
 // namedVariables returns the settings that count without a look-up. C reads TZ for every local time, so that counts if the program may ask for one.
 // If steps may have read others unseen, those count whose names, or prefixes such as "APP_", are in the program's text.
 func (a Args) namedVariables(environ library.Environ, unseen bool) []string {
-	var text []byte
-	for _, m := range a.Modules {
-		if !strings.HasPrefix(m.Path, "/carried/") {
-			text = append(append(text, m.Source...), '\n')
-		}
-	}
+	text := a.ownText()
 	var names []string
 	if unseen || localTime.Match(text) || presentTime.MatchString(a.Text) {
 		names = []string{"TZ"}
@@ -127,8 +122,7 @@ func (a Args) namedVariables(environ library.Environ, unseen bool) []string {
 		spell = strings.ToUpper
 	}
 	words, prefixes := map[string]bool{}, map[string]bool{}
-	for _, match := range variableInText.FindAllSubmatch(text, -1) {
-		word := string(slices.Concat(match[1:]...))
+	for _, word := range wordsIn(text) {
 		words[spell(word)], prefixes[word] = true, len(word) >= shortestPrefix
 	}
 	for name := range environ {
@@ -141,4 +135,22 @@ func (a Args) namedVariables(environ library.Environ, unseen bool) []string {
 		}
 	}
 	return names
+}
+
+// ownText returns the source of the program's own modules.
+func (a Args) ownText() (text []byte) {
+	for _, m := range a.Modules {
+		if !strings.HasPrefix(m.Path, "/carried/") {
+			text = append(append(text, m.Source...), '\n')
+		}
+	}
+	return text
+}
+
+// wordsIn returns what may be the name of a variable in a program's text.
+func wordsIn(text []byte) (words []string) {
+	for _, match := range variableInText.FindAllSubmatch(text, -1) {
+		words = append(words, string(slices.Concat(match[1:]...)))
+	}
+	return words
 }

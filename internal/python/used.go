@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -25,6 +26,8 @@ type used struct {
 	// Variables are the names that they have looked up in the environment.
 	Variables   []string
 	Environment environment
+	// Threads is how many the last worker gave its Python.
+	Threads int
 	// Reads says how a program that declares no inputs may have read some, or is empty if it has read none.
 	Reads string
 	// Generates says that they may have written Python code: they wrote one of the sources, or ran a command.
@@ -67,8 +70,8 @@ func (c *child) news(ctx context.Context, told orders) (news used, touched bool,
 		return news, false, nil
 	}
 	variables := slices.Concat(told.Used.Variables, news.Variables)
-	variables = append(variables, c.namedByScript(r.Environ, slices.Contains(variables, anyVariable))...)
-	news.Environment = c.environment.news(told, r.Environ, variables)
+	variables = append(variables, c.namedVariables(r.Environ, slices.Contains(variables, anyVariable))...)
+	news.Environment, news.Threads = c.environment.news(told, r.Environ, variables), runtime.GOMAXPROCS(0)
 	news.Generates, news.Young = r.Generates, map[string]bool{}
 	for file, rewritten := range r.Loose {
 		key := wire.Escape(file)
@@ -115,6 +118,7 @@ func (u *used) add(reports []stepReport) error {
 	first := map[string]int{}
 	for rank, report := range reports {
 		u.Environment.add(report.News.Environment)
+		u.Threads = report.News.Threads
 		for _, key := range slices.Sorted(maps.Keys(report.News.Loaded)) {
 			_, isOld := before[key]
 			switch was, known := u.Loaded[key]; {
@@ -154,6 +158,13 @@ func outdated(ctx context.Context, saved *lockstep.Saved) (string, error) {
 	if len(q.Keys) == 0 {
 		return "", nil
 	}
+	directory := state.Watch.Directory
+	if state.Finished { // It stands for a job that this command would begin.
+		if directory, err = directoryOf(args.Inputs); err != nil {
+			return "", err
+		}
+	}
+	q.Directory, q.Threads = wire.Escape(directory), state.Used.Threads
 	answers := q.AskWorkers(ctx, args.Remote == nil)
 	if len(answers) == 0 && state.Finished {
 		return "", fmt.Errorf("the job has run to its end, and its output is untouched, but this command cannot tell whether that is current, "+

@@ -29,7 +29,7 @@ type locator struct {
 	stop      func()
 }
 
-func startLocator(ctx context.Context, home string) (*locator, error) {
+func startLocator(ctx context.Context, home, directory string, threads int) (*locator, error) {
 	answers, theirs, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -38,7 +38,10 @@ func startLocator(ctx context.Context, home string) (*locator, error) {
 	ctx, kill := context.WithCancel(ctx)
 	cmd := exec.CommandContext(ctx, Interpreter(), "-B", "-P", "-c", string(script), home)
 	cmd.ExtraFiles, cmd.Stderr = []*os.File{theirs}, os.Stderr
-	cmd.Env = append([]string{HashSeed}, os.Environ()...)
+	cmd.Env = append(Defaults(threads), os.Environ()...)
+	if _, err := os.Stat(directory); err == nil { // A step does without it too.
+		cmd.Dir = directory
+	}
 	questions, err := cmd.StdinPipe()
 	if err == nil {
 		err = cmd.Start()

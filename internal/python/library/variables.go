@@ -5,14 +5,18 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"os"
+	"strconv"
 	"strings"
 )
 
 // stretching makes each guess at a value cost what one at a well-kept password does, since the log may have more readers than the environment.
 const stretching = 600_000
 
-// HashSeed is set for Python unless the user has set it. With one seed, hash() agrees on all ranks.
-const HashSeed = "PYTHONHASHSEED=0"
+// Defaults are set for Python unless the user has set them. With one seed, hash() agrees on all ranks.
+// Without a number of threads, NumPy and pyarrow would start one for each core of the machine.
+func Defaults(threads int) []string {
+	return []string{"PYTHONHASHSEED=0", "OMP_NUM_THREADS=" + strconv.Itoa(max(threads, 1))}
+}
 
 // Environ has a process's environment variables. Python's are not those of its worker if a script starts it.
 type Environ map[string]string

@@ -76,11 +76,14 @@ type Question struct {
 	Keys []string
 	// Salt is for the versions of variables.
 	Salt string
+	// Directory, escaped like Home, and Threads are those that a step's Python is started with. Its script may make variables of them.
+	Directory string
+	Threads   int
 }
 
 // Answer returns this machine's.
 func (q Question) Answer(ctx context.Context) (Versions, error) {
-	python, err := startLocator(ctx, wire.Unescape(q.Home))
+	python, err := startLocator(ctx, wire.Unescape(q.Home), wire.Unescape(q.Directory), q.Threads)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +121,7 @@ func (q Question) Answer(ctx context.Context) (Versions, error) {
 func (q Question) steadyVariables(ctx context.Context, first Environ, names []string) (Versions, error) {
 	second, versions := first, Versions{}
 	if slices.ContainsFunc(names, func(name string) bool { return first[name] != os.Getenv(name) }) {
-		python, err := startLocator(ctx, "")
+		python, err := startLocator(ctx, "", wire.Unescape(q.Directory), q.Threads)
 		if err != nil {
 			return nil, err
 		}
