@@ -13,3 +13,4 @@ A Python job was reported as finished after `TZ`, or a variable that a step's co
 **Cost.** Plans have those names, and each that is set costs a worker one slow hash.
 
 **Tests.** `test_a_launcher_s_variable_counts_without_a_look_up`, `test_a_variable_that_is_added_to_a_script_counts_without_a_look_up`.
+`test_gap_a_launcher_s_variable_counts_however_a_command_spells_it` shows what is left.

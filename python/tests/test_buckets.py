@@ -139,6 +139,18 @@ def test_a_delta_table_on_another_server_with_keys_that_must_be_fetched(signed, 
     assert status == 0
 
 
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="deltalake reads the environment by itself")
+def test_gap_a_delta_table_is_read_with_any_keys_that_the_command_finds(signed):
+    Path("keys.json").write_text('{"Version": 1, "AccessKeyId": "key", "SecretAccessKey": "secret"}')
+    Path("config").write_text("[profile x]\ncredential_process = cat keys.json\n")
+    settings = {name: value for name, value in os.environ.items() if "ACCESS_KEY" not in name} | {"AWS_CONFIG_FILE": "config"}
+    settings |= dict.fromkeys(["AWS_METADATA_ENDPOINT", "AWS_EC2_METADATA_SERVICE_ENDPOINT"], settings["AWS_ENDPOINT_URL_S3"])
+    script = (
+        "import lockstep; lockstep.sql('SELECT * FROM t', tables={'t': 's3://ours/t'}, out='o', workers=1, no_namespaces=True)"
+    )
+    subprocess.run([sys.executable, "-c", script], env=settings | {"AWS_DEFAULT_PROFILE": "x"}, check=True)
+
+
 @pytest.mark.parametrize("bucket", ["ours", "paid"])
 def test_a_buckets_options_do_not_hide_the_credentials_file(signed, bucket):
     Path("credentials").write_text("[default]\naws_access_key_id = key\naws_secret_access_key = secret\n")

@@ -49,3 +49,13 @@ def test_a_variable_that_is_added_to_a_script_counts_without_a_look_up(monkeypat
     put_script(monkeypatch, f"{name}=XYZ-2")
     with pytest.raises(lockstep.Refused, match=f"variable {name}"):
         run()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a name in capitals is taken for a launcher's setting")
+def test_gap_a_launcher_s_variable_counts_however_a_command_spells_it():
+    put_writer("os.popen('echo $genome').read()")
+    put("settings", "export genome=1")
+    answer(". ./settings; exec")
+    put("settings", "export genome=2")
+    with pytest.raises(lockstep.Refused):
+        answer(". ./settings; exec")
