@@ -93,6 +93,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [dangling-link-is-called-a-changed-input](dangling-link-is-called-a-changed-input.md): A symbolic link whose target had gone made every run fail with "the object has changed" and status 1, so schedulers tried again for nothing.
 - [dataset-partition-loses-to-file](dataset-partition-loses-to-file.md): A dataset was joined with the values that its files stored, where pyarrow takes those of its directories.
 - [dataset-wraps-int96](dataset-wraps-int96.md): `result.dataset()` turned Spark's timestamp 9999-12-31 into one of 1816.
+- [dated-verify-folder-of-an-input-gets-the-old-answer](dated-verify-folder-of-an-input-gets-the-old-answer.md): A Python job was reported as finished after a change in its input's folder `_verify-20270108/`.
 - [dead-iceberg-files-of-lockstep-are-read](dead-iceberg-files-of-lockstep-are-read.md): A query of an Iceberg table's separate data directory succeeded with overwritten and uncommitted rows, if Lockstep had written the files.
 - [dead-relay-spares-a-lossy-worker](dead-relay-spares-a-lossy-worker.md): In a job of two workers whose relays could not be reached, a lossy worker stalled the job.
 - [death-in-a-long-outage](death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
@@ -112,6 +113,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [delta-log-is-read-without-the-credentials-file](delta-log-is-read-without-the-credentials-file.md): A Delta table on another S3 server than AWS's is loaded without the keys in the credentials file.
 - [delta-log-that-cannot-be-listed-or-read](delta-log-that-cannot-be-listed-or-read.md): On S3, a partition of a Delta table is joined with its dead files if its log may be neither listed nor read.
 - [delta-log-that-cannot-be-listed](delta-log-that-cannot-be-listed.md): A Delta table whose log could not be listed was joined as plain files, with its dead ones.
+- [delta-misses-keys-that-the-command-finds](delta-misses-keys-that-the-command-finds.md): On another S3 server, Python refuses a Delta table if `AWS_ACCESS_KEY_ID` is empty, or if `AWS_DEFAULT_PROFILE` names a profile whose keys must be fetched.
 - [delta-table-by-s3a-url-is-refused](delta-table-by-s3a-url-is-refused.md): From Python, a Delta table was refused if its URL began with `s3a://`.
 - [delta-timestamp-partition-without-a-zone](delta-timestamp-partition-without-a-zone.md): A Delta partition whose timestamp the log spells without a zone is read as UTC, where Spark reads it in its session's zone.
 - [delta-txn-expires](delta-txn-expires.md): On a Delta table with `delta.setTransactionRetentionDuration`, a txn that was repeated after that time was committed twice.
@@ -244,6 +246,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [input-restored-within-a-round](input-restored-within-a-round.md): A Python program committed what it read from an input that was replaced and then restored.
 - [input-rewritten-same-time](input-rewritten-same-time.md): An input that was rewritten in place with the same size and time passed for the old one.
 - [input-without-etag](input-without-etag.md): An input that its server lists without an ETag could be replaced unnoticed.
+- [int96-search-outlasts-the-workers](int96-search-outlasts-the-workers.md): A Python program that read a little of a Spark table in each round never got through round 1 if the table had many INT96 columns.
 - [interrupted-after-success](interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
 - [interrupted-gen-leaves-half-a-table](interrupted-gen-leaves-half-a-table.md): After Ctrl-C, `gen` left some of a table's files, which a query read with status 0, and its own command was refused.
 - [invalid-line-overwrites-its-query](invalid-line-overwrites-its-query.md): `sql -f q.sql --report q.sql` was refused for `-f`, and its report replaced the query.
@@ -368,6 +371,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [no-descriptors-to-start-python](no-descriptors-to-start-python.md): In the largest full mesh, a worker had too few descriptors to start Python again, and the job failed.
 - [no-receive-function-through-the-store](no-receive-function-through-the-store.md): Through the store, `ManyToMany` failed if a rank that is no receiver gave no receive function.
 - [node-with-an-old-copy-of-a-declared-input](node-with-an-old-copy-of-a-declared-input.md): A Python program whose steps open their declared files committed a sum of two nights, or of half the files, if one node had an old or empty disk.
+- [node-without-the-list-uses-its-stale-copy](node-without-the-list-uses-its-stale-copy.md): If nodes lacked a declared `@FILE`, a step could open their stale copy of a listed file, and the job committed with status 0.
 - [node-without-the-mount-calls-an-input-changed](node-without-the-mount-calls-an-input-changed.md): If the tables lay on the output's mount, one worker on a node without it failed the join, with advice that threw the saved rounds away.
 - [notes-change-on-the-way](notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
 - [nothing-judged-the-order-of-syncs](nothing-judged-the-order-of-syncs.md): No test failed if a directory was synced too early, or one of its syncs was left out.
@@ -706,6 +710,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [unedited-go-program-is-another-job-elsewhere](unedited-go-program-is-another-job-elsewhere.md): The same source was refused as a changed program when it was run from another directory.
 - [unfinished-overwrite-deletes-a-restored-output](unfinished-overwrite-deletes-a-restored-output.md): An `--overwrite` that had failed or was still running deleted an output that was restored meanwhile, even if it was resumed without that flag.
 - [union-with-a-category-loses-the-order](union-with-a-category-loses-the-order.md): The `max` of low < mid < high was `mid` after `UNION ALL SELECT 'low'`.
+- [unlistable-hidden-folder-gets-the-old-answer](unlistable-hidden-folder-gets-the-old-answer.md): A Python job was reported as finished after a change of a file that its step opened in another user's hidden folder with mode 711.
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
 - [upsert-from-live-files-still-blanks-the-partition](upsert-from-live-files-still-blanks-the-partition.md): An overwrite from a dataset of a Delta table's files, joined with new rows, made the old rows' partition column NULL.
@@ -747,11 +752,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [workers-that-nobody-can-tell-of](workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.
 - [working-directory-is-a-glob](working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
 - [wrapper-script-is-refused-as-another-build](wrapper-script-is-refused-as-another-build.md): A script that starts a Go program was refused as another build.
+- [wrapper-that-counts-cores-is-never-resumed](wrapper-that-counts-cores-is-never-resumed.md): An unchanged Python job was refused if its `LOCKSTEP_PYTHON` script made a variable from `nproc` or `$PWD`.
 - [wrapper-without-input-loses-the-args](wrapper-without-input-loses-the-args.md): A Go program behind a wrapper that passes on no standard input ran with empty arguments and no `Check`, and committed with status 0.
 - [write-from-a-late-thread-is-lost](write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
 - [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
 - [write-needs-four-times-the-table](write-needs-four-times-the-table.md): A Python step that wrote or sent a table of half of `r.memory` got its worker killed for its memory.
 - [yield-loses-answered-calls](yield-loses-answered-calls.md): A Go program with `Serve` could lose or double work, with status 0, if its job gave its places in the quota back in the middle of a round.
+- [zone-of-a-launcher-or-wrapper-gets-the-old-answer](zone-of-a-launcher-or-wrapper-gets-the-old-answer.md): A Python job was reported as finished after `TZ`, or a variable that a step's command reads, was changed in its launcher or added to the script that starts Python.
 - [zone-of-dateutil-gets-the-old-answer](zone-of-dateutil-gets-the-old-answer.md): A job that parsed "12:00 JST" with dateutil was resumed under another `TZ`, and committed a mixture.
 - [zone-that-only-the-data-asks-for](zone-that-only-the-data-asks-for.md): A Python job is resumed or reported under another `TZ` if only its data makes NumPy or pandas use local time.
 - [zoned-delta-partition-loses-its-zone](zoned-delta-partition-loses-its-zone.md): If a table had one time as a partition both with and without a zone, an overwrite from its own rows spelt both without.
