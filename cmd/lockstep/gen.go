@@ -54,7 +54,7 @@ gen has not finished. The workloads are:
 			} else {
 				_, err = job.runInScratch(cmd.Context(), workload.Program, spec, spec.Out)
 			}
-			if statusOf(err) == report.Refused {
+			if statusOf(err) == report.Refused || err != nil && job.Workers == 0 {
 				spec.GiveBack(cmd.Context())
 			}
 			if err != nil {

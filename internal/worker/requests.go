@@ -87,7 +87,7 @@ func (r *Round) awaitMesh(ctx context.Context) error {
 func (r *Round) serveToTheEnd() {
 	<-r.ctx.Done()
 	if err := r.requests.failed.Load(); err != nil {
-		r.w.reportFailure(r.Attempt, *err)
+		r.w.reportFailure(r.Attempt, r.causeOf(*err))
 	}
 	r.requests.Wait()
 	r.requests.handler.Store(nil)

@@ -63,7 +63,7 @@ func (w *ScratchWriter) Write(p []byte) (done int, _ error) {
 			break
 		}
 		if w.endBlock(blockData); w.upload == nil && len(w.held) > mostInOnePut {
-			w.upload, w.err = w.round.w.stage(w.ctx, w.key)
+			w.upload, w.err = w.round.stage(w.ctx, w.key)
 		}
 		if w.upload != nil && len(w.held) >= passOnAt {
 			w.passOn()
@@ -117,7 +117,7 @@ func (w *ScratchWriter) finish() (joblog.Blob, error) {
 	w.passOn() // Finish has its error too.
 	staged, err := w.upload.Finish()
 	if err == nil {
-		err = unlessUploadLost(w.key, out.Publish(w.ctx, staged))
+		err = w.round.unlessUploadLost(w.key, out.Publish(w.ctx, staged))
 	}
 	return blob, err
 }

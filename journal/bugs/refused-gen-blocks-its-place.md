@@ -6,7 +6,7 @@
 
 **Cause.** Its first plan writes [the marks](interrupted-gen-leaves-half-a-table.md), and nothing took them back.
 
-**Fix.** A refused `gen` removes them if no file has been written. Marks alone no longer refuse a `gen`.
+**Fix.** A refused `gen` removes them if no file has been written. We also let a `gen` begin beside marks alone, [which was wrong](second-gen-succeeds-with-anothers-rows.md).
 
 **Cost.** None.
 

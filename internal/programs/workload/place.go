@@ -15,15 +15,15 @@ func (t table) markPrefix() string { return t.name + "/" + tables.GensWork + "/"
 
 func (t table) mark() string { return t.markPrefix() + "unfinished" }
 
-// checkPlace reports whether the tables' place has nothing but marks.
-func (s Spec) checkPlace(ctx context.Context, out store.Store) error {
+// checkPlace reports whether the tables' place is empty, but for so many marks in each.
+func (s Spec) checkPlace(ctx context.Context, out store.Store, marks int) error {
 	for _, t := range s.tables() {
 		found, err := out.List(ctx, t.name+"/")
 		switch marked := slices.ContainsFunc(found, func(o store.Object) bool { return o.Key == t.mark() }); {
 		case err != nil:
 			return err
-		case marked && len(found) > 1:
-			return fmt.Errorf("%s holds files of a gen that has not finished: wait for that, remove them, or choose another place", out.URL(t.name))
+		case marked && len(found) > marks:
+			return fmt.Errorf("%s is a table of a gen that has not finished: wait for that, remove it, or choose another place", out.URL(t.name))
 		case !marked && len(found) > 0:
 			return fmt.Errorf("%s holds files already: remove it, or choose another place", out.URL(t.name))
 		}
@@ -59,9 +59,9 @@ func (s Spec) finish(ctx context.Context, out store.Store) error {
 	return s.unmark(ctx, out)
 }
 
-// GiveBack is for a Program that was refused. It removes the marks if no file has been written.
+// GiveBack is for a gen that has no writer left, as after a refusal. It removes the marks if no file has been written.
 func (s Spec) GiveBack(ctx context.Context) {
-	if out, err := store.Open(ctx, s.Out); err == nil && s.checkPlace(ctx, out) == nil {
+	if out, err := store.Open(ctx, s.Out); err == nil && s.checkPlace(ctx, out, 1) == nil {
 		_ = s.unmark(ctx, out) // The refusal is what the user needs to hear.
 	}
 }

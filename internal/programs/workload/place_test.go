@@ -49,6 +49,9 @@ func TestARefusedGenLeavesNoMarkAndNeitherDoesAFinishedOne(t *testing.T) {
 	if run(t, refusing, spec) == nil {
 		t.Fatal("it was not refused")
 	}
+	if spec.Check(t.Context()) == nil {
+		t.Error("another gen may begin beside one that has no file yet")
+	}
 	spec.GiveBack(t.Context())
 	if left, _ := filepath.Glob(spec.Out + "/*/_*"); left != nil {
 		t.Errorf("%q are left", left)

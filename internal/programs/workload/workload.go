@@ -94,7 +94,7 @@ func (s Spec) Check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.checkPlace(ctx, out)
+	return s.checkPlace(ctx, out, 0)
 }
 
 // Generate writes both tables from this process, on all of its cores.
