@@ -160,6 +160,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [env-file-strips-a-values-own-quotes](env-file-strips-a-values-own-quotes.md): A value in --env-file lost the quotes that it began or ended with.
 - [escaped-default-partition](escaped-default-partition.md): An escaped `__HIVE_DEFAULT_PARTITION__` was read as NULL, although the escape marks it as a string.
 - [estimate-refuses-a-join-within-its-limit](estimate-refuses-a-join-within-its-limit.md): Daily snapshots with the same keys were refused for an estimate 60 times too high.
+- [events-of-two-processes-come-in-either-order](events-of-two-processes-come-in-either-order.md): `workers-wake-to-find-themselves-replaced` failed once on a busy machine, though its job was exact.
 - [exact-queries-on-meanings-are-now-refused](exact-queries-on-meanings-are-now-refused.md): Four ordinary queries on old dates, ordered categories and durations, which had been exact, were refused or failed.
 - [exchanged-object-that-minio-cannot-return](exchanged-object-that-minio-cannot-return.md): Damage on MinIO's disk to an object of an all-to-all through the store was waited out, and the object was not made again.
 - [executable-rebuilt-in-mid-job](executable-rebuilt-in-mid-job.md): In the lab, a replacement ran an executable that had been built again while the job ran.
@@ -388,6 +389,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [one-bad-log-entry-costs-saved-rounds](one-bad-log-entry-costs-saved-rounds.md): If the store lost or damaged one object of a job's log, a saved round was run again without a word, or the job could never resume.
 - [one-crash-rations-a-job-into-failing](one-crash-rations-a-job-into-failing.md): After any crash of a worker, a query with one large group failed for want of memory that its workers had, and so did every resume.
 - [one-dash-leaves-last-nights-report](one-dash-leaves-last-nights-report.md): After `-how` for `--how` the command exited with 2, and its report still said that it had succeeded.
+- [one-death-fails-a-program-that-words-its-errors](one-death-fails-a-program-that-words-its-errors.md): If a Go step returned a file's error with `%v`, one death in a round that is redone failed its job.
 - [one-host-without-its-mount-ends-a-join](one-host-without-its-mount-ends-a-join.md): A job on lab hosts failed if one of them lacked the shared output folder or had it read-only, and could leave half of its files visible.
 - [one-word-switches-the-shuffles-check-off](one-word-switches-the-shuffles-check-off.md): One value that is no number to Arrow, such as `''`, switches off a shuffle's check for keys that round alike, so DuckDB's join can lack rows.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
@@ -574,6 +576,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [second-ctrl-c-lets-the-standby-finish](second-ctrl-c-lets-the-standby-finish.md): A second Ctrl-C let a standby finish the job that the first had stopped.
 - [second-filter-drops-the-first](second-filter-drops-the-first.md): A second `--left-where` silently replaced the first.
 - [second-first-plan-keeps-the-old-constant](second-first-plan-keeps-the-old-constant.md): A Go program on a Lambda function with less memory than the job assumed left 992 of 4,096 items out, with status 0.
+- [second-gen-succeeds-with-anothers-rows](second-gen-succeeds-with-anothers-rows.md): A `gen` that began before another had published a file was let in, and one of them exited with 0 over the other's rows.
 - [second-refusal-hides-a-job-that-went-on](second-refusal-hides-a-job-that-went-on.md): A job that took its location back for the second time could have its files removed under `_SUCCESS`.
 - [semi-join-holds-the-larger-table](semi-join-holds-the-larger-table.md): A semi join of a small table with a large one failed for want of memory.
 - [server-killed-in-four-completions](server-killed-in-four-completions.md): If versitygw is killed during four completions of one upload, the job needs another location.

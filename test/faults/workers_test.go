@@ -77,8 +77,12 @@ var workerFaults = map[string]scenario{
 		r := s.start()
 		for i := range s.faults {
 			s.await(r, "fault", 0)
-			s.await(r, "admitted", 0)
-			s.await(r, "fencing", 0)
+			seen := map[string]bool{}
+			_, err := r.Await(func(e promises.Event) bool { // Those of two processes can reach the file in either order.
+				seen[e.Kind] = true
+				return seen["admitted"] && seen["fencing"]
+			})
+			s.check(err)
 			r.Process(s.injections()[i].Pid).Signal(syscall.SIGCONT)
 		}
 		s.succeed(r)
