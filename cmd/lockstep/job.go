@@ -239,23 +239,12 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	if cmp.Or(checkOutside(cmd, "--report", *path, *out), checkNoInput(lenient, "--report", *path), checkNoProgramsInput(cmd, lenient, "--report", *path)) != nil {
 		return
 	}
-	// Such a line does not say which of its other words are inputs.
-	if n := countNames(line, *path); n > 1 || n == 1 && !lenient.Changed("report") {
+	// Such a line does not say which of its words are inputs, so any other text is spared.
+	if startOf(*path) != "" && !strings.HasSuffix(*path, ".json") && !isStandardStream(*path) && !isWrittenBy("--report", *path) {
 		return
 	}
 	data, _ := json.Marshal(report.Report{Status: report.Refused, Reason: why.Error(), Ranks: []report.Rank{}}) // it holds only strings and numbers
 	writeReport(*path, data)
-}
-
-// countNames returns how many words of a line name a regular file, whole or after their last =.
-func countNames(line []string, file string) (n int) {
-	info, err := os.Stat(file)
-	for _, word := range line {
-		if named, _ := os.Stat(word[strings.LastIndex(word, "=")+1:]); err == nil && info.Mode().IsRegular() && os.SameFile(info, named) {
-			n++
-		}
-	}
-	return n
 }
 
 // writingReport keeps reportInterrupt from writing over the last report.

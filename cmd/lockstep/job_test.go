@@ -222,10 +222,10 @@ func TestADeploymentKeepsItsFunctionsProcessor(t *testing.T) {
 	}
 }
 
-func TestALineThatIsNotUnderstoodSparesAFileThatItNamesTwice(t *testing.T) {
+func TestALineThatIsNotUnderstoodSparesWhatMayBeItsInput(t *testing.T) {
 	defer func(args []string) { os.Args = args }(os.Args)
 	t.Chdir(t.TempDir())
-	for _, words := range [][]string{{"-f", "q.sql"}, {"--flie=./q.sql"}} {
+	for _, words := range [][]string{{"-f", "q.sql"}, {"--flie=./q.sql"}, {"-fq.sql"}, {"--lft", "@q.sql"}, nil} {
 		if err := os.WriteFile("q.sql", []byte("SELECT 1"), 0o666); err != nil {
 			t.Fatal(err)
 		}

@@ -251,6 +251,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [interrupted-after-success](interrupted-after-success.md): A command that was interrupted just after _SUCCESS had appeared said that its job had failed.
 - [interrupted-gen-leaves-half-a-table](interrupted-gen-leaves-half-a-table.md): After Ctrl-C, `gen` left some of a table's files, which a query read with status 0, and its own command was refused.
 - [invalid-line-overwrites-its-query](invalid-line-overwrites-its-query.md): `sql -f q.sql --report q.sql` was refused for `-f`, and its report replaced the query.
+- [invalid-line-still-overwrites-its-input](invalid-line-still-overwrites-its-input.md): A refused line overwrote a user's file that it named as `@list` or `-fFILE`, or that followed a `--report` with no value.
 - [job-and-its-copy-share-a-rendezvous](job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
 - [job-outlives-a-terminated-python](job-outlives-a-terminated-python.md): When a scheduler terminated a script, its job ran on unseen, and replaced the earlier output.
 - [job-takes-replies-from-its-copy](job-takes-replies-from-its-copy.md): A job and a copy of its location, resumed at once through one rendezvous, linked to each other's workers and committed each other's replies.
@@ -372,6 +373,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [no-descriptors-to-start-python](no-descriptors-to-start-python.md): In the largest full mesh, a worker had too few descriptors to start Python again, and the job failed.
 - [no-receive-function-through-the-store](no-receive-function-through-the-store.md): Through the store, `ManyToMany` failed if a rank that is no receiver gave no receive function.
 - [node-with-an-old-copy-of-a-declared-input](node-with-an-old-copy-of-a-declared-input.md): A Python program whose steps open their declared files committed a sum of two nights, or of half the files, if one node had an old or empty disk.
+- [node-without-the-inputs-mount-fails-a-join](node-without-the-inputs-mount-fails-a-join.md): If the tables have another mount than the output, one worker on a node without it fails the join, saying that an input was removed.
 - [node-without-the-list-uses-its-stale-copy](node-without-the-list-uses-its-stale-copy.md): If nodes lacked a declared `@FILE`, a step could open their stale copy of a listed file, and the job committed with status 0.
 - [node-without-the-mount-calls-an-input-changed](node-without-the-mount-calls-an-input-changed.md): If the tables lay on the output's mount, one worker on a node without it failed the join, with advice that threw the saved rounds away.
 - [notes-change-on-the-way](notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.

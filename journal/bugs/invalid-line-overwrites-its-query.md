@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestALineThatIsNotUnderstoodSparesAFileThatItNamesTwice` in `cmd/lockstep`.
+**Test.** `TestALineThatIsNotUnderstoodSparesWhatMayBeItsInput` in `cmd/lockstep`.
