@@ -58,6 +58,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [collective-after-an-error](collective-after-an-error.md): A collective that followed one which had failed got the other's batches, or made a passing fault fail the job.
 - [collectives-at-once-hang](collectives-at-once-hang.md): A Go step that began a collective during another hung its job.
 - [column-in-conflict-becomes-null-in-an-expression](column-in-conflict-becomes-null-in-an-expression.md): `'chr' || chrom` was NULL in every row if the table's files disagreed on the type of `chrom`.
+- [column-named-like-a-launchers-variable-stops-a-resume](column-named-like-a-launchers-variable-stops-a-resume.md): A program that runs a command and has the string `RUN_ID` is not resumed if its launcher sets that anew, though 08eb69c1 resumes it.
 - [column-names-that-are-not-utf8](column-names-that-are-not-utf8.md): Two columns whose names differed only in bytes that are not UTF-8 became one.
 - [column-of-nulls-becomes-integers](column-of-nulls-becomes-integers.md): A column of Parquet's NULL type, or `SELECT NULL`, was written as `INTEGER` if a kernel made it.
 - [command-without-its-store-misses-a-standbys-success](command-without-its-store-misses-a-standbys-success.md): The command exits with 1 if only its machine loses the store, while a standby finishes the job.
@@ -169,6 +170,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [expired-token-at-a-launch-fails-the-job](expired-token-at-a-launch-fails-the-job.md): A job failed if Lambda found the submitter's temporary credentials expired just as a worker had to be replaced.
 - [failed-spark-append-is-read](failed-spark-append-is-read.md): The files of a Spark append that had died between its tasks' commits were read, because the `_SUCCESS` of an earlier write lay beside them.
 - [false-count-of-nulls-loses-values](false-count-of-nulls-loses-values.md): A column's values became NULL if its statistics counted only NULLs and its type differed from the table's.
+- [far-int96-date-beside-a-wider-file-fails-read](far-int96-date-beside-a-wider-file-fails-read.md): One date in 9999 among 1.5 million INT96 values fails `r.read`, if another file has most of the table's bytes.
 - [fastparquet-cannot-open-plain-output](fastparquet-cannot-open-plain-output.md): fastparquet could not open an output that had columns from pandas and a date from elsewhere.
 - [fastparquet-misreads-the-default-output](fastparquet-misreads-the-default-output.md): fastparquet silently read wrong values from the default output.
 - [fault-runs-starve-each-other](fault-runs-starve-each-other.md): Nineteen scenarios that allow for no lack of CPU ran beside all the others, and could fail though no output was wrong.
@@ -259,6 +261,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [join-beside-its-copy-commits-wrong-rows](join-beside-its-copy-commits-wrong-rows.md): A full join that was resumed beside a copy of its location, through one rendezvous, could write right rows that have a partner as having none.
 - [join-function-of-older-build](join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
 - [json-column-is-escaped-like-a-blob](json-column-is-escaped-like-a-blob.md): Used as text, a JSON column had `\x22` for each quote, so `=` and `LIKE` found no row.
+- [json-in-a-union-with-a-column-of-text-is-text](json-in-a-union-with-a-column-of-text-is-text.md): After such a union, a cast to `BLOB` gives other values than in DuckDB, with status 0.
 - [json-in-a-union-with-a-literal-is-text](json-in-a-union-with-a-literal-is-text.md): A JSON column became `VARCHAR` in a `UNION ALL` with a literal that spells JSON, so later casts differed from DuckDB's.
 - [killed-doctor-blocks-its-location](killed-doctor-blocks-its-location.md): What a killed `doctor --scratch OUT` left behind refused every job in `OUT`, even with `--overwrite`.
 - [killed-host-leaves-a-router](killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
@@ -393,6 +396,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [one-dash-leaves-last-nights-report](one-dash-leaves-last-nights-report.md): After `-how` for `--how` the command exited with 2, and its report still said that it had succeeded.
 - [one-death-fails-a-program-that-words-its-errors](one-death-fails-a-program-that-words-its-errors.md): If a Go step returned a file's error with `%v`, one death in a round that is redone failed its job.
 - [one-host-without-its-mount-ends-a-join](one-host-without-its-mount-ends-a-join.md): A job on lab hosts failed if one of them lacked the shared output folder or had it read-only, and could leave half of its files visible.
+- [one-io-error-before-publishing-fails-the-job](one-io-error-before-publishing-fails-the-job.md): One `EIO` in a directory's check before publishing fails the job, and the same command then finishes it.
 - [one-word-switches-the-shuffles-check-off](one-word-switches-the-shuffles-check-off.md): One value that is no number to Arrow, such as `''`, switches off a shuffle's check for keys that round alike, so DuckDB's join can lack rows.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [op-bound-to-a-dict-or-an-object-fails-a-right-program](op-bound-to-a-dict-or-an-object-fails-a-right-program.md): The check for ops in different orders failed right programs, and crashed on two kinds of settings object.
@@ -455,6 +459,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [pause-of-all-workers-replaces-them](pause-of-all-workers-replaces-them.md): Workers that were all paused for 7 s were all replaced, so a step that was longer than the time between such pauses never finished.
 - [paused-overwrite-empties-a-restored-output](paused-overwrite-empties-a-restored-output.md): A paused command with `--overwrite` could remove the files of a restored output.
 - [paused-overwrite-replaces-a-later-output](paused-overwrite-replaces-a-later-output.md): A command with `--overwrite` that was held up before its claim replaced the output of a later command with its own older rows.
+- [per-mille-of-converted-durations-is-refused](per-mille-of-converted-durations-is-refused.md): `1000 * (ms / 1000) / s` is refused, though 08eb69c1 answers it.
 - [piped-list-is-read-twice-for-a-txn](piped-list-is-read-twice-for-a-txn.md): A corrected call with the `txn` of a failed one hung if its input was a list in a named pipe.
 - [plain-lab-gives-tickets-to-other-users](plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
 - [plain-text-is-sorted-by-first-appearance](plain-text-is-sorted-by-first-appearance.md): An ordered categorical that was written as plain strings was compared in the order in which its values first came in the file.
@@ -702,6 +707,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [torn-report-refuses-every-later-run](torn-report-refuses-every-later-run.md): After a full disk had cut a report short, `lockstep run` refused to write over it.
 - [trickles-add-up-in-a-large-job](trickles-add-up-in-a-large-job.md): In a large job, workers that lost half of their packets were kept for minutes.
 - [truncated-duration-passes-for-converted](truncated-duration-passes-for-converted.md): `ms // 1000 * 1000 = s` compared milliseconds with seconds, and was not refused.
+- [truncated-mean-of-durations-passes-for-converted](truncated-mean-of-durations-passes-for-converted.md): `(a + b) // 2 // 1000 * 1000 < s` compared milliseconds with seconds, and lost rows.
 - [two-failures-a-minute-apart](two-failures-a-minute-apart.md): Two failures a minute apart failed a long transfer that was making progress.
 - [two-iceberg-tables-share-a-txns-files](two-iceberg-tables-share-a-txns-files.md): Two Iceberg tables in one directory got the same files for the same txn, so dropping one destroyed the other's rows.
 - [two-jobs-fail-after-a-refusal](two-jobs-fail-after-a-refusal.md): A refused job that went on, and the job that it had given way to, could both fail after the old output had been removed.

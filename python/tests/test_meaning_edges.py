@@ -485,7 +485,13 @@ def test_a_date_constant_beside_a_legacy_timestamp_is_as_old_as_a_timestamp():
 
 def test_a_truncated_duration_keeps_its_unit():
     write_durations()
-    for ms in "ms // 1000 * 1000", "ms // 60000 * 60 * 1000", "round(ms / 1000) * 1000", "ms * 2 // 1000 * 1000":
+    for ms in (
+        "ms // 1000 * 1000",
+        "ms // 60000 * 60 * 1000",
+        "round(ms / 1000) * 1000",
+        "ms * 2 // 1000 * 1000",
+        "ms // 2000 * 1000",
+    ):
         with pytest.raises(lockstep.Refused, match="cast both to BIGINT"):
             run(f"SELECT k FROM t WHERE {ms} < s")
         as_in_duckdb(f"SELECT {ms} = ms, {ms} = s * 1000, {ms} / 1000 = s FROM t")

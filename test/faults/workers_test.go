@@ -83,6 +83,7 @@ var workerFaults = map[string]scenario{
 				return seen["admitted"] && seen["fencing"]
 			})
 			s.check(err)
+			time.Sleep(*lag)
 			r.Process(s.injections()[i].Pid).Signal(syscall.SIGCONT)
 		}
 		s.succeed(r)

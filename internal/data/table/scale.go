@@ -65,12 +65,13 @@ func commonScale(a, b *Column) factors {
 // converting returns the product of those factors of two durations that lead from the first's unit to the second's, and the one that is needed.
 func converting(a, b *Column) (factor, conversion float64) {
 	ours, theirs := cmp.Or(a.scale, noFactors), cmp.Or(b.scale, noFactors)
-	factor, conversion = 1, float64(a.Unit())/float64(b.Unit())
-	if conversion <= 1 {
-		factor *= ours.down / theirs.up
+	conversion = float64(a.Unit()) / float64(b.Unit())
+	factor, against := ours.down/theirs.up, ours.up/theirs.down
+	if conversion > 1 {
+		factor, against = against, factor
 	}
-	if conversion >= 1 {
-		factor *= ours.up / theirs.down
+	if conversion == 1 || isOne(against*conversion) { // In ms // 2000 * 1000, the last factor may undo the conversion.
+		factor *= against
 	}
 	return factor, conversion
 }
