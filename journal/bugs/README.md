@@ -4,6 +4,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 
 - [a-fault-came-after-the-job](a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
 - [a-fill-through-the-store-outlasts-its-step](a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.
+- [a-hedge-counts-against-a-filter](a-hedge-counts-against-a-filter.md): `TestAFilterForOneChromosomeReadsATenthOfTheTable` failed once on a busy machine, with 10.7% read where 6.6% is usual.
 - [a-leftover-round-resets-the-count-of-rollbacks](a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
 - [a-named-index-is-lost-if-a-column-has-its-name](a-named-index-is-lost-if-a-column-has-its-name.md): The index of `groupby("depth").agg({"depth": "count"})` was missing from the output, with status 0.
 - [a-programs-filter-compares-stored-values](a-programs-filter-compares-stored-values.md): The `where` of `r.read` and `input.Read` ignored collations, the order of categories and Spark's legacy calendar, so it chose the wrong rows with status 0.
