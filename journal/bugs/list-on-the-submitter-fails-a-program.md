@@ -8,7 +8,7 @@ A program that read `@FILE` with `r.read` failed if the nodes had the listed fil
 
 **Fix.** A node may lack any list. The files in it [are still checked](node-without-the-list-uses-its-stale-copy.md).
 
-**Open.** An input such as `../../shared` still fails the job if nodes lack the directory of the command. To excuse that would let a step that globs the path [commit a total of 0](worker-in-another-directory-reads-no-input.md). A temporary working directory with links to the inputs would serve both, but would swallow what a step writes to a relative path, so it was not built.
+**Open.** An input such as `../../tables` still fails the job if nodes lack the directory of the command. To excuse that would let a step that globs the path [commit a total of 0](worker-in-another-directory-reads-no-input.md). A temporary working directory with links to the inputs would serve both, but would swallow what a step writes to a relative path, so it was not built.
 
 **Cost.** None.
 
