@@ -260,30 +260,20 @@ func TestAFilterForOneChromosomeReadsATenthOfTheTable(t *testing.T) {
 			write(t, j.Right+"/a.parquet", "SELECT i AS sample_id, i % 7 AS population FROM range(1000) t(i)")
 			j.On, j.LeftWhere = []string{"sample_id"}, "chrom = 'chr21'"
 			all := value[int64](t, "SELECT sum(size)::BIGINT FROM read_blob("+duck.Quote(j.Left+"/**")+")")
-			// A read that a busy machine holds up is sent again. A run that passes the limit and has such a repeat is not one without faults.
-			const mostRuns = 4
-			for plans, i := []string{"shuffle", "lookup"}, 0; i < len(plans); i++ {
-				plan := plans[i]
+			for _, plan := range []string{"shuffle", "lookup"} {
 				proxy, err := s3proxy.Start(j.server.Endpoint, nil)
 				must(t, err)
 				summary := command.Succeed(t, s3server.Env(proxy.Endpoint), j.args("join", "--workers", "4", "--plan", plan, "--overwrite")...)
 				proxy.Close()
-				var read, repeated int64
-				asked := map[string]bool{}
+				var read int64
 				for _, r := range proxy.Records() {
 					var first, last int64
 					if n, _ := fmt.Sscanf(r.Range, "bytes=%d-%d", &first, &last); n == 2 && strings.HasPrefix(r.Key, "variants/") {
-						end := fmt.Sprint(r.Key, " ", last)
-						if read += last + 1 - first; asked[end] {
-							repeated += last + 1 - first
-						}
-						asked[end] = true
+						read += last + 1 - first
 					}
 				}
 				t.Logf("by %s, %.1f%% of %d bytes were read", plan, 100*float64(read)/float64(all), all)
-				if read > all/10 && read-repeated <= all/10 && len(plans) < mostRuns {
-					plans = append(plans, plan)
-				} else if read == 0 || read > all/10 || !strings.Contains(summary.Stdout, "the filter keeps 40,000 rows") {
+				if read == 0 || read > all/10 || !strings.Contains(summary.Stdout, "the filter keeps 40,000 rows") {
 					t.Error(summary)
 				}
 				command.Succeed(t, j.env(), j.args("verify")...)
