@@ -12,9 +12,6 @@ Refusing those casts would have been shorter, but a column of plain numbers had 
 
 **Later.** Any document can now be cast to BLOB, with its numbers and escapes written anew as by DuckDB: `100.0` for `1e2`. Beside a literal that spells JSON, as in `coalesce(j, '{}')`, JSON stays JSON.
 
-**Still open.** Beside a column of text, JSON gives VARCHAR with DuckDB's values, where DuckDB checks the text and gives JSON. We chose not to follow: jobs that run today would fail on text that is no JSON,
-and DuckDB's check admits `NaN` and trailing commas, so Go's would fail some that DuckDB answers. The test expects this one form to differ.
+Beside a column of text, JSON at first gave VARCHAR. That was [fixed later](json-in-a-union-with-a-column-of-text-is-text.md).
 
 **Test.** `TestEveryCastAndFunctionOnEveryValueIsAsInDuckDB` in `test/expressions`.
-
-**Test of what is left.** [json-beside-text-becomes-text.py](../../test/known/testdata/json-beside-text-becomes-text.py) is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Factors that undo each other exactly are dropped. Going back to one product was rejected: it refuses `100 * (ms / 1000) / s`. Others still count as a conversion, since nothing tells `ms // 1000 * 500` from 500 times the seconds.
 
-**Cost.** `1000 * (ms / 1000) / s` is refused, although it may mean parts per thousand.
+**Cost.** `1000 * (ms / 1000) / s` was refused, [until later](per-mille-of-converted-durations-is-refused.md).
 
 **Test.** `test_a_truncated_duration_keeps_its_unit` in `python/tests/test_meaning_edges.py`.

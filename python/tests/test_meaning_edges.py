@@ -498,6 +498,16 @@ def test_a_truncated_duration_keeps_its_unit():
     as_in_duckdb("SELECT ms // 60000 * 60 < s, s // 60 * 60 * 1000 < ms, s // 60 * 60000 < ms FROM t")
 
 
+def test_a_ratio_of_converted_durations_may_be_per_mille():
+    write_durations()
+    as_in_duckdb("SELECT 1000 * (ms / 1000) / s, 1000 * ms / (s * 1000), 1000 * s / (ms / 1000), ms * 0.001 * 1e3 / s FROM t")
+    as_in_duckdb("SELECT 1000 * sum(ms / 1000) / sum(s), 1000 * (max(ms) / 1000 - min(ms) / 1000) / sum(s) FROM t")
+    as_in_duckdb("SELECT ms // 1000 + ms / 1000 > s FROM t")
+    for truncated in "ms // 1000", "round(ms / 1000)", "coalesce(ms / 1000, ms // 1000)", "(ms - ms % 1000) // 1000":
+        with pytest.raises(lockstep.Refused, match="cast both to BIGINT"):
+            run(f"SELECT {truncated} * 1000 / s FROM t")
+
+
 def test_categories_of_two_writers_keep_their_order_together():
     order = ["low", "mid", "high"]
     enum = pl.DataFrame({"k": 1, "c": pl.Series(order, dtype=pl.Enum(order))})
@@ -522,4 +532,40 @@ def test_json_stays_json_in_a_union_with_literals_that_spell_it():
         as_in_duckdb(f"SELECT j::INTEGER, j::BLOB, j FROM (SELECT j FROM t UNION ALL SELECT {other} FROM t)")
         as_in_duckdb(f"SELECT j FROM (SELECT {other} AS j FROM t UNION ALL SELECT j FROM t) WHERE j <> '4'")
         as_in_duckdb(f"SELECT count(*) FROM t JOIN (SELECT {other} AS x FROM t) u ON j = x")
-    assert sorted(answer("SELECT j FROM t UNION ALL SELECT 'none' FROM t UNION ALL SELECT '0' FROM t")) == ['"12"', "0", "none"]
+
+
+def write_json_and_text():
+    rows = """SELECT '"12"'::JSON AS j, NULL::JSON AS n, unnest(['2.5', '"7"', 'NaN', ' -Infinity', NULL]) AS v"""
+    others = """'none' AS word, '[nan, {"a,]": 1,}, ]' AS loose, [j] AS js, [v] AS vs, 3 AS k, DATE '2020-01-01' AS d"""
+    duckdb.sql(f"SELECT *, {others} FROM ({rows})").write_parquet("t.parquet")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "SELECT coalesce(v, j) AS c FROM t",
+        "SELECT CASE WHEN v IS NULL THEN j ELSE v END AS c FROM t",
+        "SELECT greatest(j, v) AS c FROM t",
+        "SELECT coalesce(j, word, 'none') AS c FROM t",
+        "SELECT v AS c FROM t UNION ALL SELECT k FROM t UNION ALL SELECT j FROM t UNION ALL SELECT NULL::VARCHAR FROM t",
+        "SELECT vs[1] AS c FROM (SELECT vs FROM t UNION ALL SELECT js FROM t)",
+        "SELECT c FROM (SELECT j AS c FROM t) FULL JOIN (SELECT v AS c FROM t) USING (c)",
+    ],
+)
+def test_text_beside_json_becomes_json(rows):
+    write_json_and_text()
+    as_in_duckdb(f"SELECT c, c::BLOB, c::DOUBLE::VARCHAR FROM ({rows}) WHERE c IS NOT NULL")
+    assert duckdb.read_parquet(list(map(str, run(rows)))).types == ["JSON"]
+
+
+def test_text_that_becomes_json_must_spell_it():
+    write_json_and_text()
+    as_in_duckdb("SELECT coalesce(n, loose), coalesce(n::VARCHAR, word) FROM t")
+    assert set(answer("SELECT j = word OR j = 'none' FROM t")) == {False}
+    for query in "SELECT coalesce(n, word) FROM t", "SELECT j FROM t UNION ALL SELECT '[,]' FROM t":
+        with pytest.raises(duckdb.ConversionException):
+            duckdb.sql(f"WITH t AS (FROM 't.parquet') {query}").fetchall()
+        with pytest.raises(lockstep.Failed, match="cast the JSON to VARCHAR"):
+            run(query)
+    with pytest.raises(lockstep.Refused, match="CAST one of them"):  # DuckDB would put it in quotes.
+        run("SELECT j FROM t UNION ALL SELECT d FROM t")

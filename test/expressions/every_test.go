@@ -31,9 +31,6 @@ var edges = [][2]string{
 	{"VARCHAR", "+1|-0|1e-2|2.5|3.5|-2.5|127.5|1E+2|0b11|-0x1|1,5|1 000|+.5|.|-|+|1e400|1e-400|Infinity|+inf|NaN| true|TRUE|on|y|0.0|00012|１|1__0|1_0.5|1.e1|1e1.5|0x|255.4|-0.4"},
 }
 
-// gaps are expected to differ: see docs/known-issues.md.
-var gaps = [][2]string{{"JSON", "coalesce(c0, c0::VARCHAR)"}}
-
 func forms() (all []string) {
 	for to := range strings.FieldsSeq("BOOLEAN TINYINT SMALLINT INTEGER BIGINT HUGEINT UTINYINT USMALLINT UINTEGER UBIGINT DECIMAL(4,1) DECIMAL(18,0) DECIMAL(38,10) " +
 		"FLOAT DOUBLE VARCHAR BLOB UUID DATE TIMESTAMP TIMESTAMP_NS TIMESTAMPTZ TIMESTAMPTZ_NS TIME TIME_NS") {
@@ -47,7 +44,7 @@ func forms() (all []string) {
 	}
 	return append(all, strings.Split(`-c0;abs(c0);round(c0);round(c0, 1);round(c0, -1);NOT c0;lower(c0);upper(c0);length(c0);substring(c0, 2, 3);replace(c0, '"', 'x');`+
 		`split_part(c0, '"', 2);starts_with(c0, '{"');c0 LIKE '%"%';'x' || c0;c0 || c0;c0 = c0::VARCHAR;c0 = '12';c0 < c0;c0 + c0;c0 - c0;c0 * c0;c0 + 1;c0 = 12;`+
-		`coalesce(c0, c0::VARCHAR);coalesce(c0, '1');least(c0, c0);nullif(c0, '12');c0[1];c0[1] || 'x';CASE WHEN c0 THEN 1 END`, ";")...)
+		`coalesce(c0, c0::VARCHAR);coalesce(c0::VARCHAR, c0);coalesce(c0, '1');least(c0, c0);nullif(c0, '12');c0[1];c0[1] || 'x';CASE WHEN c0 THEN 1 END`, ";")...)
 }
 
 func TestEveryCastAndFunctionOnEveryValueIsAsInDuckDB(t *testing.T) {
@@ -69,8 +66,8 @@ func TestEveryCastAndFunctionOnEveryValueIsAsInDuckDB(t *testing.T) {
 				}
 				compared++
 				difference := tb.compareExpression(t, term{"(" + text + ")", q.Root.(*sql.Project).Values[0]})
-				if isGap := slices.Contains(gaps, [2]string{c[0], text}); isGap != (difference != "") {
-					t.Errorf("%s, a known gap: %v: %s", text, isGap, difference)
+				if difference != "" {
+					t.Errorf("%s: %s", text, difference)
 				}
 			}
 			if compared == 0 {

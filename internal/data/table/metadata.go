@@ -25,7 +25,7 @@ type Column struct {
 	large    bool // it is nested, and has integers that a float64 may not hold
 	padded   bool // it may have NULLs for which its dtype in a file did not allow
 	// scale is what a query has multiplied a duration by. It is NaN if that differs between the values.
-	scale factors
+	scale scale
 	// missing is the factor that a ratio of durations, from which the values come, still needs to make up for their units, or 0.
 	missing float64
 	// anyUnit says that the values count the units of whichever duration they meet.

@@ -16,15 +16,34 @@ type factors struct{ down, up float64 }
 
 var noFactors = factors{1, 1}
 
+// A scale has a duration's factors in two forms. Those that undo each other are left out of the net ones.
+// The written ones have all, but are not known once the values have been rounded.
+type scale struct{ net, written factors }
+
+var (
+	unknownFactors = factors{math.NaN(), math.NaN()}
+	noScale        = scale{noFactors, noFactors}
+)
+
 // Scaled returns the meaning of a duration's product with a factor, which is NaN if it is not known.
 func (c *Column) Scaled(factor float64) *Column {
-	scaled := *c
-	scaled.scale = cmp.Or(c.scale, noFactors).times(math.Abs(factor))
+	scaled, s := *c, cmp.Or(c.scale, noScale)
+	scaled.scale = scale{s.net.cancelled(math.Abs(factor)), s.written.times(math.Abs(factor))}
 	return &scaled
 }
 
-// times adds a factor. Those that undo each other convert nothing: ms // 1000 * 1000 is in milliseconds again.
-func (f factors) times(factor float64) factors {
+// Truncated returns the meaning of a duration's products or quotients once they are cut or rounded.
+func (c *Column) Truncated() *Column {
+	if !c.IsScaled() {
+		return c
+	}
+	cut := *c
+	cut.scale.written = unknownFactors
+	return &cut
+}
+
+// cancelled is times, but factors that undo each other convert nothing: ms // 1000 * 1000 is in milliseconds again.
+func (f factors) cancelled(factor float64) factors {
 	switch {
 	case isOne(f.down * f.up * factor):
 		return noFactors
@@ -32,6 +51,14 @@ func (f factors) times(factor float64) factors {
 		f.down = 1
 	case isOne(f.up * factor):
 		f.up = 1
+	default:
+		return f.times(factor)
+	}
+	return f
+}
+
+func (f factors) times(factor float64) factors {
+	switch {
 	case factor < 1:
 		f.down *= factor
 	case factor > 1:
@@ -46,7 +73,7 @@ func isOne(product float64) bool {
 }
 
 // IsScaled reports whether the values are a duration's products or quotients.
-func (c *Column) IsScaled() bool { return c.scale != factors{} }
+func (c *Column) IsScaled() bool { return c.scale != scale{} }
 
 // Plus returns the meaning of a duration's sum with another that is Alike.
 func (c *Column) Plus(other *Column) *Column {
@@ -55,25 +82,32 @@ func (c *Column) Plus(other *Column) *Column {
 	return &sum
 }
 
-func commonScale(a, b *Column) factors {
-	if cmp.Or(a.scale, noFactors) != cmp.Or(b.scale, noFactors) {
-		return factors{math.NaN(), math.NaN()}
+func commonScale(a, b *Column) scale {
+	switch ours, theirs := cmp.Or(a.scale, noScale), cmp.Or(b.scale, noScale); {
+	case ours.net != theirs.net:
+		return scale{unknownFactors, unknownFactors}
+	case ours.written != theirs.written:
+		return scale{ours.net, unknownFactors}
 	}
 	return cmp.Or(a.scale, b.scale)
 }
 
 // converting returns the product of those factors of two durations that lead from the first's unit to the second's, and the one that is needed.
 func converting(a, b *Column) (factor, conversion float64) {
-	ours, theirs := cmp.Or(a.scale, noFactors), cmp.Or(b.scale, noFactors)
 	conversion = float64(a.Unit()) / float64(b.Unit())
-	factor, against := ours.down/theirs.up, ours.up/theirs.down
-	if conversion > 1 {
-		factor, against = against, factor
-	}
+	factor, against := leading(cmp.Or(a.scale, noScale).net, cmp.Or(b.scale, noScale).net, conversion)
 	if conversion == 1 || isOne(against*conversion) { // In ms // 2000 * 1000, the last factor may undo the conversion.
 		factor *= against
 	}
 	return factor, conversion
+}
+
+// leading returns the product of the factors that go the way of a conversion, and that of the others.
+func leading(ours, theirs factors, conversion float64) (towards, against float64) {
+	if conversion > 1 {
+		return ours.up / theirs.down, ours.down / theirs.up
+	}
+	return ours.down / theirs.up, ours.up / theirs.down
 }
 
 // ScaledToOneUnit reports whether the factors of two durations make up for the difference of their units.
@@ -91,6 +125,10 @@ func reaches(factor, conversion float64) bool {
 // Ratio returns the meaning of one duration's stored values divided by those of one in another unit.
 func Ratio(a, b *Column) *Column {
 	factor, conversion := converting(a, b)
+	// With nothing rounded between them, factors undo each other only in parts per thousand or million: 1000 * (ms / 1000) / s.
+	if written, _ := leading(cmp.Or(a.scale, noScale).written, cmp.Or(b.scale, noScale).written, conversion); reaches(written, conversion) {
+		return Plain
+	}
 	return (&Column{missing: conversion}).Times(factor)
 }
 

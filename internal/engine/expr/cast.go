@@ -17,6 +17,8 @@ func caster(from, to Type) operation {
 			clear(mem.Resize(&places, out.n))
 			out.pick(null, places)
 		}
+	case to.JSON && from.Kind == Varchar && !from.JSON:
+		return checkedJSON
 	case from.Equal(to), from.Kind == Varchar && to.Kind == Varchar:
 		return func(out *vector, args []*vector) { out.pick(args[0], All(out.n)) }
 	case from.JSON:

@@ -33,6 +33,8 @@ func castable(from, to Type) bool {
 		return false
 	case f >= Interval || t >= Interval:
 		return f == t && f.isNested() && slices.EqualFunc(from.Names, to.Names, columnar.SameName) && slices.EqualFunc(from.Children, to.Children, castable)
+	case to.JSON: // Of other values, DuckDB's JSON is not their text.
+		return f == Varchar || f == Boolean || f.isInteger()
 	case f == Varchar || t == Varchar:
 		return true
 	case f.hasDate():
@@ -115,7 +117,9 @@ func Common(a, b Type) (Type, error) {
 	if t, ok := common(a, b); ok {
 		return t, nil
 	}
-	if text := (Type{Kind: Varchar}); (a.Kind == Varchar || b.Kind == Varchar) && castable(a, b) && a.Kind != Blob && b.Kind != Blob && a.Kind != UUID && b.Kind != UUID {
+	text := Type{Kind: Varchar, JSON: a.JSON || b.JSON}
+	becomesText := func(t Type) bool { return castable(t, text) && t.Kind != Blob && t.Kind != UUID }
+	if (a.Kind == Varchar || b.Kind == Varchar) && becomesText(a) && becomesText(b) {
 		return text, nil
 	}
 	return Type{}, mismatch(a, b)
@@ -145,7 +149,9 @@ func unify(op Op, args []*Expr) ([]*Expr, error) {
 		}
 		t, ok := common(all.Type, arg.Type)
 		switch {
-		case t.Kind == Varchar && ok: // It is JSON only if all are.
+		case t.Kind == Varchar && ok && op == OpCase:
+		case t.Kind == Varchar && ok: // JSON compares as its text does, so other text need not spell it.
+			t.JSON = all.Type.JSON && arg.Type.JSON
 		case yields(all, arg):
 			t = arg.Type
 		case yields(arg, all):
@@ -186,7 +192,7 @@ func common(a, b Type) (_ Type, ok bool) {
 		}
 		return a, ok
 	case a.Kind == Varchar && b.Kind == Varchar:
-		return Type{Kind: Varchar, JSON: a.JSON && b.JSON}, true
+		return Type{Kind: Varchar, JSON: a.JSON || b.JSON}, true
 	case a.Kind == b.Kind:
 		return a, a.Equal(b)
 	case widens(a.Kind, b.Kind):

@@ -61,8 +61,10 @@ func (e *Expr) ownStepMayFail() bool {
 func castMayFail(from, to Type) bool {
 	f, t := from.Kind, to.Kind
 	switch {
-	case f == Null, t == Varchar:
+	case f == Null:
 		return false
+	case t == Varchar:
+		return to.JSON
 	case t == Decimal:
 		return !f.isExact() || f == HugeInt || to.Scale < from.Scale || to.wholeDigits() < from.wholeDigits()
 	}

@@ -22,6 +22,8 @@ func jsonCaster(to Type) operation {
 		case value.String() == "null":
 			texts[0].nulls()[i] = 1
 			return dst
+		case err != nil && (to.Kind.isFloat() || to.Kind == Blob) && nonFinite.MatchString(args[0].text(i)):
+			return append(dst, strings.TrimSpace(args[0].text(i))...)
 		case err != nil:
 			failCast(args[0], i, Type{Kind: Varchar, JSON: true}, to)
 		}
@@ -98,8 +100,37 @@ func unescaped(escapes []byte) (dst []byte) {
 	return dst
 }
 
-// besideJSON makes JSON of the literals that spell it, if another of some values is JSON. Other text
-// stays what it is, where DuckDB would fail on a value that is no JSON.
+// checkedJSON is the cast of text to JSON.
+func checkedJSON(out *vector, args []*vector) {
+	for i := range out.present {
+		if !isJSON([]byte(args[0].text(i))) {
+			fail("text beside JSON becomes JSON, but %s does not spell it: cast the JSON to VARCHAR", describe(args[0], i, Type{Kind: Varchar}))
+		}
+	}
+	out.pick(args[0], All(out.n))
+}
+
+// DuckDB's JSON may also have NaN, infinities, and a comma after the last element or member.
+const nonFiniteNumber = `(?i:-?(nan|inf(inity)?))`
+
+var (
+	nonFinite  = regexp.MustCompile(`^\s*` + nonFiniteNumber + `\s*$`)
+	looseToken = regexp.MustCompile(`"(\\.|[^"\\])*"|[[{]\s*,|,\s*[]}]|` + nonFiniteNumber) // The first two are matched only to be left alone.
+)
+
+func isJSON(text []byte) bool {
+	return json.Valid(text) || json.Valid(looseToken.ReplaceAllFunc(text, func(token []byte) []byte {
+		switch token[0] {
+		case '"', '[', '{':
+			return token
+		case ',':
+			return token[1:]
+		}
+		return []byte("null")
+	}))
+}
+
+// besideJSON makes JSON of the literals that spell it, if another of some values is JSON. That spares a cast.
 func besideJSON(values []*Expr) []*Expr {
 	at := slices.IndexFunc(values, func(v *Expr) bool { return v.Type.JSON })
 	if at < 0 {

@@ -79,7 +79,7 @@ type Type struct {
 	Children  []Type   `json:",omitempty"` // a Struct's members, a List's element, or a Map's Struct of key and value
 	Names     []string `json:",omitempty"` // of a Struct's members
 	Stored    []byte   `json:",omitempty"` // of Other: a marshalled schema of one such column
-	JSON      bool     `json:",omitempty"` // of a Varchar that a file says is JSON. No other value is cast to it.
+	JSON      bool     `json:",omitempty"` // of a Varchar that a file says is JSON. No CAST names it.
 	Variant   bool     `json:",omitempty"` // of a Struct that a file says is one. It can only be passed on, or tested for NULL.
 	// Required says which Children cannot be NULL. It is kept only in a variant, whose readers insist on it.
 	Required []bool `json:",omitempty"`

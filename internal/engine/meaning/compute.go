@@ -158,6 +158,9 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 			c = c.Scaled(1 / factor(arg))
 		}
 	}
+	if op == expr.OpQuotient || op == expr.OpRemainder || op == "round" {
+		c = c.Truncated()
+	}
 	return like(with(span, c), e), nil
 }
 

@@ -1,7 +1,6 @@
 package meaning
 
 import (
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -16,7 +15,7 @@ func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
 	if err := checkRatios(values); err != nil {
 		return nil, err
 	}
-	values, err := convertedByHand(inOneCalendar(inOneEnum(besideJSON(values))))
+	values, err := convertedByHand(inOneCalendar(inOneEnum(values)))
 	if err != nil {
 		return nil, err
 	}
@@ -49,21 +48,6 @@ func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
 
 func coded(c *table.Column) error {
 	return fmt.Errorf("%v, and this would use the number or the bytes that store it: if that is meant, first cast it to BIGINT or BLOB", c)
-}
-
-// besideJSON makes JSON of the columns that have only literals that spell it, if another of some values is JSON.
-func besideJSON(values []*expr.Expr) []*expr.Expr {
-	at := slices.IndexFunc(values, func(v *expr.Expr) bool { return v.Type.JSON })
-	if at < 0 {
-		return values
-	}
-	isNoJSON := func(text string) bool { return !json.Valid([]byte(text)) }
-	return mapped(values, func(v *expr.Expr) *expr.Expr {
-		if literals := Of(v).Literals(); v.Type.Kind != expr.Varchar || literals == nil || slices.ContainsFunc(literals, isNoJSON) {
-			return v
-		}
-		return with(must(expr.Cast(v, values[at].Type)), Of(v))
-	})
 }
 
 // inOneEnum makes text of DuckDB's ENUMs, as DuckDB does, unless all values have the same categories.
