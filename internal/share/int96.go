@@ -12,6 +12,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/split"
 	"lockstep/internal/proto/control"
 )
 
@@ -27,8 +28,9 @@ const (
 	micros
 )
 
-// A rank searches the first searchedValues, of all columns together, in each of the searchedSlices of its share. That is about
-// 100 MB. A program may read only a little of a larger share in each round, and must still have the time for that.
+// A rank cuts its share into searchedSlices, and searches them in turns of searchedValues, of all columns together. It stops after
+// as many values as one full turn for each would have, which is about 100 MB. A program may read only a little of a larger share
+// in each round, and must still have the time for that.
 const searchedSlices, searchedValues = 8, 1 << 20
 
 const julianDayOf1970, secondsInDay = 2_440_588, 24 * 60 * 60
@@ -96,13 +98,20 @@ func (d *description) chooseUnits(ctx context.Context, r *lockstep.Round, own ru
 		return nil
 	}
 	ruledOut := make([]unit, len(schema.Fields))
-	for _, slice := range own.divide(searchedSlices) {
-		reader, err := d.open(q, slice.Pieces, int(r.Memory()))
+	for queue, left := own.divide(searchedSlices), searchedSlices*searchedValues; len(queue) > 0 && left > 0; queue = queue[1:] {
+		var rows, values int
+		reader, err := d.open(q, queue[0].Pieces, int(r.Memory()))
 		if err == nil {
-			err = reader.ruleOut(ctx, ruledOut)
+			rows, values, err = reader.ruleOut(ctx, ruledOut)
 		}
 		if control.MayPass(err) { // Any other error is for the step that reads those rows, if one does.
 			return err
+		}
+		left -= values
+		offsets := split.NewOffsets(queue[0].Groups)
+		// Deleted rows are not counted, so the rest may begin with some that were searched.
+		if rest := (split.Span{From: int64(rows), To: offsets.All().To}); values == searchedValues && rest.Rows() > 0 {
+			queue = append(queue, queue[0].slice(offsets, rest))
 		}
 	}
 	ruledOut, err = r.AllReduce(ctx, ruledOut, func(a, b []unit) []unit {
@@ -121,12 +130,13 @@ func (d *description) chooseUnits(ctx context.Context, r *lockstep.Round, own ru
 }
 
 // ruleOut adds, for each field of the table, the units that would change a value in r's first searchedValues.
-func (r *Reader) ruleOut(ctx context.Context, units []unit) error {
-	searched := 0
+// It returns how many rows and values it has searched.
+func (r *Reader) ruleOut(ctx context.Context, units []unit) (rows, searched int, _ error) {
 	for batch, err := range r.Batches(ctx) {
 		if err != nil {
-			return err
+			return rows, searched, err
 		}
+		rows += batch.Rows()
 		values := 0
 		for i, stored := range r.int96s(batch) {
 			units[r.fields[i]] |= unfit(Int96(stored))
@@ -136,7 +146,7 @@ func (r *Reader) ruleOut(ctx context.Context, units []unit) error {
 			break
 		}
 	}
-	return nil
+	return rows, min(searched, searchedValues), nil
 }
 
 // InMicros returns the places in r.Schema of the fields whose INT96 timestamps must be counted in microseconds. The others' are in nanoseconds.

@@ -254,6 +254,16 @@ def test_one_far_int96_date_among_many_decides_the_unit_also_for_a_replacement(w
     assert max(run(program, "t", workers=workers).dataset().to_table()["at"].to_pylist()) == times[-1]
 
 
+@pytest.mark.parametrize("in_a_row", [2, 1000])
+def test_a_far_int96_date_is_found_though_another_file_has_most_of_the_bytes(in_a_row):
+    near, far = (pa.scalar([datetime.datetime(year, 1, 1)] * in_a_row) for year in (2020, 9999))
+    options = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+    write("t/a.parquet", {"at": pa.chunked_array([pa.repeat(near, 2_500_000 // in_a_row), pa.repeat(far, 1)])}, **options)
+    wide = {"at": pa.nulls(100, near.type), "b": pa.chunked_array([pa.array([b"b" * 6_000_000])] * 100)}
+    write("t/b.parquet", wide, row_group_size=1, use_dictionary=False, **options)
+    run("def step(r): assert r.read(r.args, 'at').read_all().schema[0].type.value_type.unit == 'us'", "t", workers=1)
+
+
 def test_the_search_for_far_int96_dates_does_not_grow_with_the_columns():
     """The unit shows that the last row was not looked at."""
     near, far = (pa.scalar(datetime.datetime(year, 1, 1)) for year in (2020, 9999))
