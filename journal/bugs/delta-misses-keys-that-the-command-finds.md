@@ -4,8 +4,12 @@ On another S3 server, Python refuses a Delta table if `AWS_ACCESS_KEY_ID` is emp
 
 **Found by.** An independent test of the newest fixes. A plain file is read with the same settings. 08eb69c1 has it too.
 
-**Likely cause.** deltalake and pyarrow each look for keys by themselves, by other rules than the command's.
+**Cause.** deltalake and pyarrow ignore `AWS_DEFAULT_PROFILE`, so even stored keys were missed when pyarrow looked for the log. deltalake also signs with empty keys where it should fetch some.
 
-**Tried.** Giving deltalake the profile's name as its option `AWS_PROFILE`. Both settings were still refused. Editing `os.environ` was not tried, since it would change the caller's other clients too.
+**A try that failed.** Giving deltalake the profile's name as its option `AWS_PROFILE`.
 
-**Open.** `test_gap_a_delta_table_is_read_with_any_keys_that_the_command_finds` is expected to fail. It covers the profile only, since empty keys pass on that test's server.
+**Fix.** While the package makes a client of either, it unsets empty keys and sets `AWS_PROFILE`, in the environment that compiled code sees. It then restores that. `os.environ` is never changed, and with the usual settings nothing is.
+
+**Cost.** A compiled client that another thread makes in that moment sees the command's settings too. A caller's `DeltaTable` that has no keys in its options is loaded again with the command's profile for a commit.
+
+**Test.** `test_a_delta_table_is_reached_with_any_keys_that_the_command_finds`.

@@ -139,16 +139,33 @@ def test_a_delta_table_on_another_server_with_keys_that_must_be_fetched(signed, 
     assert status == 0
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="deltalake reads the environment by itself")
-def test_gap_a_delta_table_is_read_with_any_keys_that_the_command_finds(signed):
-    Path("keys.json").write_text('{"Version": 1, "AccessKeyId": "key", "SecretAccessKey": "secret"}')
-    Path("config").write_text("[profile x]\ncredential_process = cat keys.json\n")
-    settings = {name: value for name, value in os.environ.items() if "ACCESS_KEY" not in name} | {"AWS_CONFIG_FILE": "config"}
-    settings |= dict.fromkeys(["AWS_METADATA_ENDPOINT", "AWS_EC2_METADATA_SERVICE_ENDPOINT"], settings["AWS_ENDPOINT_URL_S3"])
-    script = (
-        "import lockstep; lockstep.sql('SELECT * FROM t', tables={'t': 's3://ours/t'}, out='o', workers=1, no_namespaces=True)"
-    )
-    subprocess.run([sys.executable, "-c", script], env=settings | {"AWS_DEFAULT_PROFILE": "x"}, check=True)
+@pytest.mark.parametrize(
+    "variables",
+    [
+        {"AWS_DEFAULT_PROFILE": "stored"},
+        {"AWS_DEFAULT_PROFILE": "fetched"},
+        {"AWS_PROFILE": "fetched", "AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": ""},
+    ],
+)
+def test_a_delta_table_is_reached_with_any_keys_that_the_command_finds(start_s3, variables):
+    server = start_s3()
+    write_deltalake("s3://test/t", ROWS, storage_options={"AWS_ENDPOINT_URL": server, "AWS_ALLOW_HTTP": "true"})
+    Path("keys.json").write_text('{"Version": 1, "AccessKeyId": "lockstep", "SecretAccessKey": "secret"}')
+    Path("config").write_text("[profile fetched]\ncredential_process = cat keys.json\n")
+    Path("credentials").write_text("[stored]\naws_access_key_id = lockstep\naws_secret_access_key = secret\n")
+    settings = {name: value for name, value in os.environ.items() if "ACCESS_KEY" not in name}
+    settings |= {"AWS_CONFIG_FILE": "config", "AWS_SHARED_CREDENTIALS_FILE": "credentials"}
+    settings |= dict.fromkeys(["AWS_METADATA_ENDPOINT", "AWS_EC2_METADATA_SERVICE_ENDPOINT"], server)
+    script = """import lockstep, subprocess
+def variables(): return subprocess.getoutput("env | grep -E '^AWS.*(KEY|PROFILE)' | sort")
+before = variables()
+job = dict(tables={"t": "s3://test/t"}, workers=1, no_namespaces=True)
+result = lockstep.sql("SELECT * FROM t", out="s3://test/o", **job)
+assert sorted(result.dataset().to_table()["v"].to_pylist()) == ["a", "b"]
+added = lockstep.sql("SELECT * FROM t", out="s3://test/t", mode="append", **job)
+assert added.rows == 2
+assert variables() == before, variables()"""
+    subprocess.run([sys.executable, "-c", script], env=settings | variables, check=True)
 
 
 @pytest.mark.parametrize("bucket", ["ours", "paid"])

@@ -13,7 +13,7 @@ from arro3.core import ChunkedArray, DataType, Table, struct_field
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
-from lockstep import _buckets, _releases, _schema, _urls
+from lockstep import _buckets, _credentials, _releases, _schema, _urls
 from lockstep._errors import Refused, raise_if_outage, unreadable
 
 # Features that only concern the log, or whose use is checked here or against the footers.
@@ -38,6 +38,7 @@ ABSOLUTE = re.compile(r"(\w+:)?/")
 SERVER_VARIABLES = "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "ENDPOINT", "ENDPOINT_URL"
 
 
+@_credentials.as_the_commands()
 def load(url: str) -> DeltaTable:
     """Returns the latest version of the table at a URL."""
     try:
@@ -46,6 +47,7 @@ def load(url: str) -> DeltaTable:
         raise unreadable(f"cannot load the Delta table {url}", error) from error
 
 
+@_credentials.as_the_commands()
 def exists(url: str) -> bool:
     """Reports whether a table is known to be at a URL on S3. Raises Failed in an outage."""
     from lockstep import _storage
@@ -99,6 +101,7 @@ def lines(table: DeltaTable) -> list[str]:
     return _lines(reload(table, version))
 
 
+@_credentials.as_the_commands()
 def reload(table: DeltaTable, version: int | None = None) -> DeltaTable:
     """Returns another object for a table, by default at its latest version."""
     try:

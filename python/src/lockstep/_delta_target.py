@@ -20,7 +20,7 @@ from deltalake.exceptions import CommitFailedError, DeltaError
 from deltalake.fs import DeltaStorageHandler
 from deltalake.transaction import AddAction, RemoveAction
 
-from lockstep import _deleted, _delta, _releases, _storage, _urls
+from lockstep import _credentials, _deleted, _delta, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Error, Refused
 from lockstep._named import canonical
@@ -73,6 +73,7 @@ class DeltaTarget:
         self.identity = str(table.metadata().id)
         self._callers = self._table = table
 
+    @_credentials.as_the_commands()
     def refresh(self) -> None:
         if self._table is self._callers:  # That may be an input too, at the version that it has.
             self._table = DeltaTable(self._callers.table_uri, storage_options=self._callers._storage_options)
@@ -216,9 +217,10 @@ class DeltaTarget:
         # Only a text that is too long to be coded leaves such a character in a name. deltalake would give readers another key.
         if "://" in self.root and any(quote(action.path, safe="/=%") != action.path for action in added):
             raise Refused(f"a partition of {self.name} would have a text that is too long for Polars to find it: shorten it")
-        store = DeltaStorageHandler(table.table_uri, table._storage_options)
-        if added and not any(store.get_file_info([action.path])[0].is_file for action in added):
-            raise Refused(f"the storage_options of {self.name} lead to another store than the workers have written to")
+        with _credentials.as_the_commands():
+            store = DeltaStorageHandler(table.table_uri, table._storage_options)
+            if added and not any(store.get_file_info([action.path])[0].is_file for action in added):
+                raise Refused(f"the storage_options of {self.name} lead to another store than the workers have written to")
         how, filters, removed = self._replacing(files, by, now) if mode == "replace-partitions" else (mode, None, [])
         # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
         recorded = [] if txn is None else [Transaction(_application(txn), sum(file.rows for file in files), NEVER_EXPIRES)]

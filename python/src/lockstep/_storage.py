@@ -15,7 +15,7 @@ import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.parquet as pq
 
-from lockstep import _buckets, _int96
+from lockstep import _buckets, _credentials, _int96
 from lockstep._errors import Error, Refused, raise_if_outage, unreadable
 
 T = TypeVar("T")
@@ -42,6 +42,7 @@ def split(url: str) -> tuple[str, str]:
     return path.partition("/")[0], path
 
 
+@_credentials.as_the_commands()
 def locate(url: str) -> tuple[pyarrow.fs.FileSystem, str]:
     """Returns a file system that holds a URL, and its path there."""
     bucket, path = split(url)
