@@ -216,8 +216,11 @@ func (d directory) write(ctx context.Context, key string, parts [][]byte, place 
 	if link := d.linkAbove(key); strings.HasPrefix(link+"/", path.Dir(stagedDir)+"/") {
 		return errThroughLink(name, d.URL(link))
 	}
-	temp := filepath.Join(filepath.Dir(name), tempPrefix+rand.Text())
+	var temps []string
 	return d.client.retryFile(ctx, &d.client.writes, func() error {
+		// An earlier try may have failed to remove its file, which may be linked to the key by now.
+		temp := filepath.Join(filepath.Dir(name), tempPrefix+rand.Text())
+		temps = append(temps, temp)
 		err := createEmpty(temp)
 		if err == nil {
 			err = d.writeSynced(temp, 0, parts)
@@ -225,7 +228,9 @@ func (d directory) write(ctx context.Context, key string, parts [][]byte, place 
 		if err == nil {
 			err = place(temp, name)
 		}
-		_ = os.Remove(temp) // a rename has taken it already
+		for _, temp := range temps {
+			_ = os.Remove(temp) // a rename has taken it already
+		}
 		if err != nil {
 			return fmt.Errorf("writing %s: %w", name, err)
 		}

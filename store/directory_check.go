@@ -23,8 +23,8 @@ func CheckRemovable(ctx context.Context, s Store, keys []string) error {
 	if !ok {
 		return nil
 	}
-	tried := map[string]bool{}
-	return d.client.withFile(ctx, &d.client.writes, func() error {
+	return d.client.retryFile(ctx, &d.client.writes, func() error {
+		tried := map[string]bool{}
 		for _, key := range keys {
 			watchdog.Feed(ctx)
 			name := d.URL(d.removedAs(key))

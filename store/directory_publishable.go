@@ -24,8 +24,8 @@ func CheckPublishable(ctx context.Context, s Store, uploads []Staged, going []st
 	if !ok {
 		return nil
 	}
-	goes, tried, spellings := map[string]bool{}, map[string]bool{".": true}, map[string]string{}
-	return d.client.withFile(ctx, &d.client.writes, func() error {
+	return d.client.retryFile(ctx, &d.client.writes, func() error {
+		goes, tried, spellings := map[string]bool{}, map[string]bool{".": true}, map[string]string{}
 		for _, key := range going {
 			watchdog.Feed(ctx)
 			goes[d.removedAs(key)] = true
@@ -124,7 +124,8 @@ func LinkedPartitions(ctx context.Context, s Store) (links []string, err error) 
 	if !ok {
 		return nil, nil
 	}
-	err = d.client.withFile(ctx, &d.client.lists, func() error {
+	err = d.client.retryFile(ctx, &d.client.lists, func() error {
+		links = nil
 		// The slash follows a root that is a link. An fs.FS would take only names in UTF-8.
 		return filepath.WalkDir(d.root+"/", func(name string, entry fs.DirEntry, err error) error {
 			key, _ := filepath.Rel(d.root, name)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -41,7 +42,7 @@ func TestNoWriteToADirectorySucceedsWithoutASync(t *testing.T) {
 	staged, err := stage("staged").Finish()
 	must(err)
 
-	_, err = filterSync(unix.SECCOMP_RET_ERRNO|uint32(unix.EIO), 0)
+	_, err = filterCall([]uint32{unix.SYS_FSYNC}, unix.SECCOMP_RET_ERRNO|uint32(unix.EIO), 0)
 	must(err)
 	_, finishErr := unfinished.Finish()
 	for name, err := range map[string]error{
@@ -57,6 +58,60 @@ func TestNoWriteToADirectorySucceedsWithoutASync(t *testing.T) {
 			t.Errorf("%s got its name before its bytes were synced", key)
 		}
 	}
+}
+
+func TestTheChecksBeforePublishingOutlastAnIOError(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
+	ctx, s := WithPatience(t.Context(), time.Hour), directory{ClientOf(t.Context()), t.TempDir()}
+	upload, err := s.Stage(ctx, "k=1/new")
+	if err != nil {
+		t.Fatal(err)
+	}
+	staged, err := upload.Finish()
+	if err := errors.Join(err, s.Put(ctx, "k=1/old")); err != nil {
+		t.Fatal(err)
+	}
+	next := failCalls(t, unix.SYS_RENAMEAT)
+	for name, check := range map[string]func() error{
+		"CheckPublishable": func() error { return CheckPublishable(ctx, s, []Staged{staged}, nil) },
+		"CheckRemovable":   func() error { return CheckRemovable(ctx, s, []string{"k=1/old"}) },
+	} {
+		next <- unix.EIO
+		next <- unix.EIO // Only a second try at the same folder takes this.
+		if err := check(); err != nil || len(next) > 0 {
+			t.Fatalf("%s returns %v, with %d errors unmet", name, err, len(next))
+		}
+	}
+}
+
+func TestAWriteOutlastsAnIOErrorThatLeavesItsTemporaryFile(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
+	ctx, s := WithPatience(t.Context(), time.Hour), directory{ClientOf(t.Context()), t.TempDir()}
+	next := failCalls(t, unix.SYS_FSYNC, unix.SYS_UNLINKAT)
+	for range 3 { // the sync, and both of os.Remove's calls
+		next <- unix.EIO
+	}
+	err := s.Create(ctx, "entry", []byte("data"))
+	data, _ := s.Get(ctx, "entry")
+	if left, _ := os.ReadDir(s.root); err != nil || string(data) != "data" || len(left) != 1 {
+		t.Errorf("it wrote %q, and left %v: %v", data, left, err)
+	}
+}
+
+// failCalls has some system calls return the errors that wait in a channel.
+func failCalls(t *testing.T, numbers ...uint32) chan unix.Errno {
+	next := make(chan unix.Errno, 3)
+	intercept(t, func(uint64) reply {
+		if len(next) > 0 {
+			return reply{negatedErrno: -int32(<-next)}
+		}
+		return reply{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	}, numbers...)
+	return next
 }
 
 // A power cut keeps what was synced, and may keep anything else. A round is saved by Put, Finish and
@@ -143,7 +198,23 @@ type disk struct {
 // watchDisk stops every fsync of the process, for good, until the disk has seen it.
 func watchDisk(t *testing.T) *disk {
 	d := &disk{t: t, top: t.TempDir(), bytes: map[uint64]string{}, entries: map[uint64]map[string]uint64{}, kept: map[string]string{}}
-	listener, err := filterSync(unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER|unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH)
+	intercept(t, func(fd uint64) reply {
+		d.sync(fmt.Sprint("/proc/self/fd/", fd))
+		return reply{}
+	}, unix.SYS_FSYNC)
+	return d
+}
+
+// A reply is a seccomp_notif_resp. The zero one says that the call has succeeded, and does not make it.
+type reply struct {
+	id, _        uint64
+	negatedErrno int32
+	flags        uint32
+}
+
+// intercept has answer reply to some system calls, for good. It is given the first argument.
+func intercept(t *testing.T, answer func(uint64) reply, numbers ...uint32) {
+	listener, err := filterCall(numbers, unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER|unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -155,14 +226,13 @@ func watchDisk(t *testing.T) *disk {
 				args [6]uint64
 			}
 			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call))); errno != 0 {
-				continue // A signal has interrupted one of the two calls, and an fsync is then made again.
+				continue // A signal has interrupted one of the two calls, and it is then made again.
 			}
-			d.sync(fmt.Sprint("/proc/self/fd/", call.args[0]))
-			success := [3]uint64{call.id} // seccomp_notif_resp
-			_, _, _ = unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&success)))
+			r := answer(call.args[0])
+			r.id = call.id
+			_, _, _ = unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&r)))
 		}
 	}()
-	return d
 }
 
 // sync checks what a power cut just before this fsync could leave, and then makes a file or a directory durable.
@@ -240,14 +310,15 @@ func ranInChild(t *testing.T) bool {
 	return true
 }
 
-// filterSync puts a seccomp action in the place of every fsync in this process.
-func filterSync(action uint32, flags uintptr) (listener uintptr, _ error) {
+// filterCall puts a seccomp action in the place of some system calls in this process.
+func filterCall(numbers []uint32, action uint32, flags uintptr) (listener uintptr, _ error) {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: action},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
 	}
+	for _, number := range numbers {
+		filter = append(filter, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: number, Jf: 1}, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: action})
+	}
+	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW})
 	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -11,7 +11,7 @@ A job failed at once if its output directory had no room for two seconds, where 
 **A try that failed.** At first each write got the whole minute. A job on a disk that stayed full had then not ended after 70 s, though it is promised to in about a minute. Its writers give up in turn, and the log's entry waits too.
 
 **I/O errors.** At first `EIO` was not tried again, since a second `fsync` can succeed although the first has lost data. A moment of it on most ranks failed the job.
-But each try writes its bytes anew, so it now gets the same 10 s, also in reads and listings. A directory's second sync is trusted, as it is after a resume. Removals and the checks of a location are not repeated.
+But each try writes its bytes anew, so it now gets the same 10 s, also in reads and listings. A directory's second sync is trusted, as it is after a resume. Removals are not repeated.
 A mount that is stale or has become read-only [costs only the worker](one-host-without-its-mount-ends-a-join.md).
 
 **Cost.** A disk that stays full ends the job some tens of seconds later. Each read of a bad sector takes 10 s to fail.
