@@ -339,11 +339,15 @@ func isHeld(ctx context.Context, s store.Store) (bool, error) {
 	return false, unlessNotFound(err)
 }
 
-// WasRefused reports whether jobs have claimed s, and every one is known to have been refused.
+// WasRefused reports whether jobs have claimed s, and every one is known to have been refused from the first.
 func WasRefused(ctx context.Context, s store.Store) (bool, error) {
 	o, err := ReadOwner(ctx, s)
-	if err == nil {
-		if _, err = o.standing(ctx); errors.Is(err, store.ErrNotFound) {
+	for err == nil {
+		var refused bool
+		if refused, err = o.refusedFromTheFirst(ctx); !refused || err != nil {
+			break
+		}
+		if o, err = o.displaced(ctx); errors.Is(err, store.ErrNotFound) {
 			return true, nil
 		}
 	}
@@ -351,4 +355,13 @@ func WasRefused(ctx context.Context, s store.Store) (bool, error) {
 		return false, err
 	}
 	return false, nil
+}
+
+// refusedFromTheFirst leaves out a job that only a later coordinator has refused. It may have failed before that, and its rows are then still owed.
+func (o *Owner) refusedFromTheFirst(ctx context.Context) (bool, error) {
+	if refused, err := o.refused(ctx); !refused || err != nil {
+		return false, err
+	}
+	log, err := o.ReadLog(ctx)
+	return log.Epoch <= 1, err
 }

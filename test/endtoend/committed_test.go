@@ -238,3 +238,17 @@ func TestAJobThatWasRefusedDoesNotBlockTheTableAroundIt(t *testing.T) {
 		c.bothRefuse(c.at(""), "has not finished")
 	})
 }
+
+func TestAFailedJobStillBlocksTheTableAroundItAfterARefusedResume(t *testing.T) {
+	onBothStores(t, func(c tableTrial) {
+		c.put("first/in.parquet", "i AS k")
+		for i, end := range []func(error) error{lockstep.Fatal, lockstep.Refuse, lockstep.Refuse} { // The last is a new job.
+			step := func(context.Context, *lockstep.Round) error { return end(os.ErrInvalid) }
+			result, err := locksteptest.Run(c.T, lockstep.Program{Name: "test", Step: step, Inputs: lockstep.NoInputs}, locksteptest.Options{Ranks: 1, Out: c.Left + "/second"}).Wait()
+			if (result.Status == "refused") != (i > 0) || !strings.Contains(result.Reason, os.ErrInvalid.Error()) {
+				c.Fatalf("run %d has ended with %v", i, err)
+			}
+			c.bothRefuse(c.at(""), "has not finished")
+		}
+	})
+}

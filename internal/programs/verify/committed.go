@@ -158,7 +158,7 @@ func (s *stores) checkLocationsAmong(ctx context.Context, listing []inputFile, g
 	return nil
 }
 
-// onlyRefusedIn reports whether a location has no _SUCCESS, and each job with a log there has a report which says that it was refused.
+// onlyRefusedIn reports whether a location has no _SUCCESS, and each job with a log there has a report which says that its first coordinator refused it.
 func (s *stores) onlyRefusedIn(ctx context.Context, directory string) bool {
 	there, err := s.list(ctx, directory)
 	for _, f := range there {
@@ -169,8 +169,11 @@ func (s *stores) onlyRefusedIn(ctx context.Context, directory string) bool {
 		if !isLog {
 			return false
 		}
-		var report struct{ Status string }
-		if text, err := s.get(ctx, directory, job+"/report.json"); err != nil || json.Unmarshal(text, &report) != nil || report.Status != "refused" {
+		var report struct {
+			Status string
+			Epoch  int
+		}
+		if text, err := s.get(ctx, directory, job+"/report.json"); err != nil || json.Unmarshal(text, &report) != nil || report.Status != "refused" || report.Epoch > 1 {
 			return false
 		}
 	}
