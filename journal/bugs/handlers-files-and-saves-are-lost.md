@@ -6,7 +6,7 @@ A Go handler that committed a file or saved state after its rank's step had retu
 
 **Cause.** The checkpoint is made when the step returns, but a rank serves until the round is saved. `Save`, `Report`, `Output` and `Commit` did not look whether it had been made.
 
-**Fix.** The round is sealed when the step returns. Any of those calls then fails the job, and the message says to end the step with a barrier. The handler's reply is held back, so its caller cannot finish and let the round be saved first. A goroutine that a step has left running fails the job in the same way, unless the round is already saved.
+**Fix.** The round is sealed when the step returns. Any of those calls then fails the job, and the message says to end the step with a barrier. The handler's reply is held back, so its caller cannot finish and let the round be saved first. A goroutine that a step has left running fails the job in the same way, [or in the next round](save-after-its-round-is-dropped.md).
 
 **Not chosen.** To hold a serving rank's checkpoint back until all steps have returned. No rank would then finish before the last, so `Unfinished` and the rule for slow workers would have nothing to go by.
 

@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,5 +76,55 @@ func TestAWorkerThatBeganAtAMilestoneKeepsNoCache(t *testing.T) {
 	_, err := lockstep.Run(t.Context(), lockstep.Job{Program: calling(2, step), Out: t.TempDir(), Workers: 1, Platform: &platform, RoundTimeout: 40 * time.Second})
 	if err != nil || len(resumed) != 1 {
 		t.Fatalf("%d workers began at the milestone: %v", len(resumed), err)
+	}
+}
+
+func TestAGoroutinesSaveInALaterRoundFailsTheJob(t *testing.T) {
+	var first *lockstep.Round
+	_, err := locksteptest.Run(t, calling(2, func(_ context.Context, r *lockstep.Round) error {
+		if r.Number() == 1 {
+			first = r
+		} else {
+			first.Save("count", []byte("1"))
+		}
+		return nil
+	}), locksteptest.Options{Ranks: 1}).Wait()
+	if err == nil || !strings.Contains(err.Error(), "rank 0 saved state after its step had returned") {
+		t.Errorf("the job ended with %v", err)
+	}
+}
+
+func TestAReplacementsCallToAHandlerThatSavesCostsOnlyTheRound(t *testing.T) {
+	var platform lockstep.InProcess
+	var killed atomic.Bool
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		if r.Number() == 2 {
+			if got, err := r.Load(ctx, "sent"); r.Rank() == 0 && string(got) != "value" {
+				t.Errorf("rank 0 has %q: %v", got, err)
+			}
+			return nil
+		}
+		r.ServeConfined(func(_ context.Context, _ lockstep.Rank, request []byte) ([]byte, error) {
+			r.Save("sent", request)
+			return nil, nil
+		})
+		if r.Rank() < 3 {
+			return r.Barrier(ctx)
+		}
+		if _, err := r.Call(ctx, 0, []byte("value")); err != nil {
+			return err
+		}
+		if err := r.Barrier(ctx); err != nil || killed.Swap(true) {
+			return err
+		}
+		if err := await(ctx, func() bool { return r.Unfinished() == 1 }); err != nil {
+			return err
+		}
+		platform.Kill(3)
+		return ctx.Err()
+	}
+	_, err := lockstep.Run(t.Context(), lockstep.Job{Program: calling(2, step), Out: t.TempDir(), Workers: 4, Platform: &platform, RoundTimeout: time.Minute})
+	if err != nil || !killed.Load() {
+		t.Errorf("the job ended with %v", err)
 	}
 }
