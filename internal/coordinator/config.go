@@ -59,8 +59,8 @@ type Config struct {
 	// Began, if it is known, is when this run's first coordinator took charge, by this machine's clock.
 	// The log has it by the clock of the entry's writer.
 	Began time.Time `json:"began,omitzero"`
-	// Heard, if it is known, is when a coordinator was last heard to be in charge, by the same clock.
-	Heard time.Time `json:"heard,omitzero"`
+	// Heard, if it is known, is what the job's clock read when a coordinator was last heard to be in charge.
+	Heard time.Duration `json:"heard_at,omitempty"`
 	// Succeeds, for a standby, is how many entries the log had when its leader fell silent. If there are
 	// more by now, somebody is in charge.
 	Succeeds int `json:"-"`

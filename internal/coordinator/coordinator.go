@@ -407,8 +407,8 @@ func (c Config) sinceLastEntry(log *joblog.History) (counted, uncounted time.Dur
 		return usual, 0
 	}
 	passed := max(log.Earlier+time.Since(c.Began)-log.Wall(log.Clock()), 0)
-	uncounted = max(min(passed, time.Since(c.Heard))-usual, 0)
-	return passed - uncounted, uncounted
+	counted = min(passed, max(c.Heard-log.Clock(), 0)+usual) // What has passed includes all that the job's clock has missed before.
+	return counted, passed - counted
 }
 
 // usageSoFar returns what a job has used before it is resumed. A coordinator that

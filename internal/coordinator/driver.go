@@ -138,8 +138,8 @@ func (d *driver) run(interrupted context.Context) error {
 		before := d.lastSeen
 		d.lastSeen = time.Now()
 		d.machine.SetClock(d.lastSeen.Sub(d.origin))
-		if d.lastSeen.Sub(before) > detector.Overdue {
-			d.machine.Woke()
+		if pause := d.lastSeen.Sub(before); pause > detector.Overdue {
+			d.machine.Woke(pause)
 		}
 		next()
 	}

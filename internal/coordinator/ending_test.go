@@ -70,6 +70,50 @@ func TestAStandbyTakesOverThoughACopyHasItsLeadersPort(t *testing.T) {
 	}
 }
 
+func TestAStandbyChargesTheRoundOnlyWithTimeThatItHasSeenPass(t *testing.T) {
+	t.Parallel()
+	g, port := newLiveJob(t), it.Must(net.Listen("tcp4", it.AnyPort))
+	seen := make(chan struct{})
+	c := &Coordinator{
+		Config:    Config{Settings: control.Settings{Out: g.out, Ranks: 1}},
+		Authority: g.Authority, Listener: seenListener{port, seen}, Address: port.Addr().String(),
+		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+	}
+	log := it.Must(c.prepare(t.Context(), func(wire.Job) {})).Log
+	fallSilent, configs := c.tell(t.Context(), ending{}), make(chan Config, 1)
+	go func() {
+		config, _ := Standby(t.Context(), g.out, 0, g.Authority)
+		configs <- config
+	}()
+	for range 2 {
+		it.Await(t, seen)
+	}
+	fallSilent()
+	config := it.Await(t, configs)
+	config.Began = config.Began.Add(-time.Hour) // as after slow planning, or by a leader's clock that is behind
+	if counted, uncounted := config.sinceLastEntry(log); counted > 5*time.Minute || counted+uncounted < time.Hour {
+		t.Errorf("it counts %v, and not %v", counted, uncounted)
+	}
+}
+
+func TestTheStandbyOfACopyIsNotTheOriginalCommands(t *testing.T) {
+	t.Parallel()
+	g := newLiveJob(t)
+	c := &Coordinator{
+		Config:  Config{Settings: control.Settings{Out: t.TempDir(), Ranks: 1}, Command: "original"},
+		Address: "127.0.0.1:1", Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+	}
+	it.Must(c.prepare(t.Context(), func(wire.Job) {}))
+	if err := os.CopyFS(g.out, os.DirFS(c.Config.Out)); err != nil {
+		t.Fatal(err)
+	}
+	for out, want := range map[string]string{c.Config.Out: "original", g.out: ""} {
+		if config, err := Standby(t.Context(), out, 0, g.Authority); err != nil || config.Command != want {
+			t.Errorf("it would tell the command %q of its success, not %q: %v", config.Command, want, err)
+		}
+	}
+}
+
 func TestACommandHearsThatItsStandbyLeadsAndHasSucceeded(t *testing.T) {
 	t.Parallel()
 	g, port := newLiveJob(t).startCoordinator(), it.Must(net.Listen("tcp4", it.AnyPort))

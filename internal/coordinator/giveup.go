@@ -53,7 +53,7 @@ func (m *Machine) hasStalled(next *joblog.Plan) bool {
 
 // enforceDeadline fails a job that has made no progress for too long, and reports whether it did.
 func (m *Machine) enforceDeadline() (failed bool) {
-	if m.now-m.log.Advanced <= m.config.RoundTimeout {
+	if m.now-m.log.Advanced-m.pausedSinceProgress() <= m.config.RoundTimeout {
 		return false
 	}
 	reason := fmt.Sprintf("round %d was not saved within %v", m.log.Attempt.Round, m.config.RoundTimeout)

@@ -165,6 +165,7 @@ type Machine struct {
 	probing  bool // for Down.Probe
 	tickedAt time.Duration
 	wokeAt   time.Duration // zero unless the process has been paused
+	paused   time.Duration // in all, from the last progress before wokeAt
 	killedAt time.Duration // when the platform last said that a worker was killed as it started
 	meter    meter
 	yielder  yielder

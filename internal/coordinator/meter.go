@@ -66,6 +66,7 @@ func (m *Machine) Progress() report.Progress {
 	p := report.Progress{
 		Round: m.log.Attempt.Round, Label: plan.Label, Workers: len(m.ranks), Present: len(m.conns), Throttled: m.throttled(), Enough: m.hasEnough(),
 		Finished: m.finished, Rows: plan.Done, Total: plan.Total, Committed: m.log.Committed(), Used: m.usage(), StoreFailure: m.storeFailure(),
+		Clock: m.now - m.pausedSinceProgress(),
 	}
 	// A round that is overdue has proved the estimate wrong.
 	if spent := m.now - m.opened; m.phase == running && spent < plan.Takes*3/2 {

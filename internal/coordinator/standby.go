@@ -60,6 +60,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 	var start runStart
 	var rewound []string         // runs whose workers may know of entries that the log no longer has
 	var heard, existed time.Time // when the leader last answered, and when there was last a sign of the job
+	var grown time.Time          // when the log's last entry was first seen
 	for seen := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -109,6 +110,9 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 				next, err = 0, nil
 			}
 		}
+		if log.Next() != next {
+			grown = time.Now()
+		}
 		if err == nil {
 			start.see(&log, log.Next() != next)
 		}
@@ -137,13 +141,13 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 		}
 		// The log of a copy names the original. Another name of the same place may be one that only this machine has.
 		if store.Canonical(config.Out) != store.Canonical(url) {
-			config.Out, config.Run, config.Coordinators = url, rand.Text(), nil
+			config.Out, config.Run, config.Command, config.Coordinators = url, rand.Text(), "", nil
 		}
 		if slices.Contains(rewound, config.Run) {
 			config.Run = rand.Text()
 		}
 		config.Takeover, config.Job, config.Succeeds = true, log.Job, len(log.Entries)
-		config.Began, config.Heard = start.began(config.Began), heard
+		config.Began, config.Heard = start.began(config.Began), log.Clock()+max(heard.Sub(grown), 0)
 		return config, context.Cause(ctx)
 	}
 }

@@ -177,7 +177,7 @@ func TestATakeoverCountsTheTimeThatHasPassed(t *testing.T) {
 
 func TestATakeoverCountsAllTheTimeInWhichTheLastCoordinatorWasInCharge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := Config{Began: time.Now(), Heard: time.Now().Add(10 * time.Minute)}
+		config := Config{Began: time.Now(), Heard: 10 * time.Minute}
 		time.Sleep(time.Hour)
 		if counted, uncounted := config.sinceLastEntry(newHarness(t, 1).log); counted.Truncate(time.Minute) != 10*time.Minute || counted+uncounted != time.Hour {
 			t.Errorf("it counts %v, and not %v", counted, uncounted)

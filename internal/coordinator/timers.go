@@ -60,8 +60,17 @@ func (m *Machine) SetClock(now time.Duration) {
 	m.detector.SetClock(now)
 }
 
-// Woke says that the process has been paused until now, so that no worker can have reached it.
-func (m *Machine) Woke() { m.wokeAt = m.now }
+// Woke says that the process has been paused for some time until now, so that no worker can have reached it.
+func (m *Machine) Woke(pause time.Duration) {
+	m.paused, m.wokeAt = m.pausedSinceProgress()+pause, m.now
+}
+
+func (m *Machine) pausedSinceProgress() time.Duration {
+	if m.wokeAt <= m.log.Advanced {
+		return 0
+	}
+	return m.paused
+}
 
 // Tick does whatever is due.
 func (m *Machine) Tick() {

@@ -25,12 +25,33 @@ func TestAPlatformThatAcceptsNoLaunchIsBlamedAndNotTheWorkers(t *testing.T) {
 func TestAPauseIsNoPartOfTheWaitForTheFirstWorker(t *testing.T) {
 	s := newEmptyHarness(t, 1)
 	s.SetClock(2 * rosterTimeout)
-	s.Woke()
+	s.Woke(2 * rosterTimeout)
 	s.Launched(0, context.DeadlineExceeded)
 	if _, reason := s.wait(rosterTimeout-time.Second, false, nil); reason != "" {
 		t.Errorf("ended early for %q", reason)
 	}
 	if _, reason := s.wait(2*time.Second, false, nil); !strings.Contains(reason, "no worker came") {
 		t.Errorf("ended for %q", reason)
+	}
+}
+
+func TestAPauseIsNoPartOfARoundsTimeout(t *testing.T) {
+	s := newHarness(t, 1)
+	timeout := s.config.RoundTimeout
+	failsAfter := func(more time.Duration) bool {
+		s.SetClock(s.now + more)
+		return s.enforceDeadline()
+	}
+	pause := func() {
+		s.SetClock(s.now + 2*timeout)
+		s.Woke(2 * timeout)
+	}
+	pause()
+	if pause(); failsAfter(timeout / 2) {
+		t.Fatal("it fails as it wakes")
+	}
+	s.log.Advanced = s.now
+	if pause(); failsAfter(timeout/2) || !failsAfter(timeout) {
+		t.Error("the next round does not get its own timeout")
 	}
 }

@@ -1,7 +1,11 @@
 // Package report defines a job's report and its progress, as users see them.
 package report
 
-import "lockstep/internal/proto/wire"
+import (
+	"time"
+
+	"lockstep/internal/proto/wire"
+)
 
 // Status is how a job ended.
 type Status string
@@ -217,6 +221,8 @@ type Progress struct {
 	StoreFailure string `json:"store_failure,omitempty"`
 	// Committed is set once the rounds are over and the output is being published.
 	Committed bool `json:"committed,omitempty"`
+	// Clock is the job's, by which its deadlines run.
+	Clock time.Duration `json:"clock_ns,omitempty"`
 	// Used is what the job has used so far, which may be far more than its log has.
 	Used Usage `json:"used,omitzero"`
 }

@@ -352,7 +352,7 @@ func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Re
 		if from.epoch == 0 && s.isNewest(from) {
 			s.storeFailure = p.StoreFailure
 		} else if s.isNewest(from) {
-			s.job.Config.Heard = time.Now()
+			s.job.Config.Heard = cmp.Or(p.Clock, s.job.Config.Heard)
 		}
 	case event.Committed:
 		s.committed, s.roundAt = true, time.Time{}

@@ -512,10 +512,10 @@ func TestAJobThatIsInterruptedOnceItIsPublishedHasSucceeded(t *testing.T) {
 func TestALaterCoordinatorIsToldWhenTheLastWasHeard(t *testing.T) {
 	play(t, func(s *scriptedSite, first *actor) {
 		time.Sleep(time.Second)
-		heard := time.Now()
-		first.say(event.Event{Kind: event.Progress})
+		const heard = 7 * time.Millisecond // The job's clock has missed the rest.
+		first.say(event.Event{Kind: event.Progress, Detail: []byte(`{"clock_ns":7000000}`)})
 		second := s.next()
-		if got := second.config().Heard; !got.Equal(heard) {
+		if got := second.config().Heard; got != heard {
 			t.Errorf("it was told %v, not %v", got, heard)
 		}
 		second.end(report.Succeeded)
