@@ -83,23 +83,37 @@ func BornBefore(s Store, key string, t time.Time) bool {
 
 // DirectoryID returns what tells a local directory from another that takes its place: its inode, its device and this
 // machine's name. Then comes what [HasSameEntries] compares. The numbers are 0 if none is there, as for a bucket.
+// It is empty if the file system does not tell.
 func DirectoryID(url string) string {
+	id, _ := directoryID(url)
+	return id
+}
+
+func directoryID(url string) (string, error) {
 	var stat syscall.Stat_t
-	_ = syscall.Stat(url, &stat)
+	if info, err := os.Stat(url); err == nil {
+		stat = *info.Sys().(*syscall.Stat_t)
+	} else if !missing(err) && path.IsAbs(url) {
+		return "", err
+	}
 	machine, _ := os.Hostname()
-	return fmt.Sprintf("%d %d %s", stat.Ino, stat.Dev, machine) + entriesStamp(url)
+	return fmt.Sprintf("%d %d %s", stat.Ino, stat.Dev, machine) + entriesStamp(url), nil
 }
 
 // IsSameDirectory reports whether the directory with a [DirectoryID] is still at url. Each machine has its own number for a shared device.
-func IsSameDirectory(id, url string) bool {
+func IsSameDirectory(id, url string) (bool, error) {
 	const inode, device, machine = 0, 1, 2
 	fields := func(id string) []string {
 		id, _, _ = strings.Cut(id, "\t")
 		return strings.SplitN(id, " ", 3)
 	}
-	then, now := fields(id), fields(DirectoryID(url))
+	current, err := directoryID(url)
+	if err != nil {
+		return false, err
+	}
+	then, now := fields(id), fields(current)
 	isOurs := len(then) > machine && then[machine] == now[machine]
-	return then[inode] == now[inode] && (!isOurs || then[device] == now[device])
+	return then[inode] == now[inode] && (!isOurs || then[device] == now[device]), nil
 }
 
 // entriesStamp returns when a directory last gained or lost an entry, and a sum of the names among its working files, which have the ids of its jobs.
@@ -119,5 +133,6 @@ func entriesStamp(url string) string {
 // HasSameEntries reports whether a directory is known to have the entries and the jobs that it had at its [DirectoryID].
 func HasSameEntries(id, url string) bool {
 	stamp := entriesStamp(url)
-	return stamp != "" && strings.HasSuffix(id, stamp) && IsSameDirectory(id, url)
+	same, _ := IsSameDirectory(id, url) // It is then not known.
+	return stamp != "" && strings.HasSuffix(id, stamp) && same
 }

@@ -65,8 +65,8 @@ func (c *contents) moves(givenDirectory string) moves {
 }
 
 // wasMovedIn tells a move in p from a chmod, which leaves the same directory in place with the same entries.
-func (f *Found) wasMovedIn(p period) bool {
-	return !store.IsSameDirectory(f.givenDirectory, f.Store.URL("")) && p.has(f.moved.location) || p.has(f.moved.work) && p.has(f.moved.entries)
+func (f *Found) wasMovedIn(p period, sameDirectory bool) bool {
+	return !sameDirectory && p.has(f.moved.location) || p.has(f.moved.work) && p.has(f.moved.entries)
 }
 
 // checkReplacesNothingLater is for a job whose mark was written when its command was at least so old.
@@ -76,14 +76,18 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 		return unlessNotFound(err) // The location has been emptied.
 	}
 	heldUp := period{marked.Add(-age), marked}
-	if f.givenDirectory != "" && !store.IsSameDirectory(f.givenDirectory, f.Store.URL("")) {
+	same, err := store.IsSameDirectory(f.givenDirectory, f.Store.URL(""))
+	if err != nil {
+		return err
+	}
+	if f.givenDirectory != "" && !same {
 		heldUp.since = time.Time{} // All that is in another directory has come since, whatever its times.
 	}
 	later, err := f.replaces.hasWorkOf(ctx, heldUp, f.moved)
 	if !later && err == nil {
 		later, err = f.followsALaterCommand(ctx, earliest.Add(-time.Since(f.given)))
 	}
-	if later || f.wasMovedIn(period{marked.Add(-age), marked}) {
+	if later || f.wasMovedIn(period{marked.Add(-age), marked}, same) {
 		return refusal("another job was run or restored in %s after this command began, %s ago: to replace that too, run the command again",
 			f.Store.URL(""), age.Round(time.Second))
 	}

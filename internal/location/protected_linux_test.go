@@ -75,11 +75,18 @@ func TestAnotherUsersStagedFilesFailAnOverwriteBeforeAnythingHasGone(t *testing.
 }
 
 func TestTheRootsOfTwoVolumesAreTwoDirectories(t *testing.T) {
+	isSame := func(id, url string) bool {
+		same, err := store.IsSameDirectory(id, url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return same
+	}
 	given := store.DirectoryID("/proc") // Both have inode 1.
-	if !store.IsSameDirectory(given, "/proc") || store.IsSameDirectory(given, "/dev/pts") {
+	if !isSame(given, "/proc") || isSame(given, "/dev/pts") {
 		t.Errorf("%q is misjudged beside %q", given, store.DirectoryID("/dev/pts"))
 	}
-	if !store.IsSameDirectory("1 0 another-machine", "/proc") {
+	if !isSame("1 0 another-machine", "/proc") {
 		t.Error("another machine's number for the device has counted")
 	}
 }

@@ -89,8 +89,10 @@ def given_now(out: str) -> str:
     """Returns the time, and the directory that is at `out`, as cmd/lockstep/given.go reads them."""
     try:
         directory = os.stat(out)
-    except (OSError, ValueError):
+    except (FileNotFoundError, NotADirectoryError, ValueError):
         return f"{time.time_ns()} 0"
+    except OSError:  # The command looks for itself.
+        return str(time.time_ns())
     try:
         names = b"".join(sorted(os.listdir(os.fsencode(out) + b"/_lockstep")))
         entries = f"\t{directory.st_mtime_ns}\t{zlib.crc32(names)}"
