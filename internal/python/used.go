@@ -145,6 +145,9 @@ func outdated(ctx context.Context, saved *lockstep.Saved) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if err := checkTablesWhole(ctx, saved, args.Inputs); err != nil {
+		return "", err
+	}
 	if reads := state.Used.Reads; reads != "" && !state.Finished { // A finished one is refused whatever it has read.
 		return "its program " + reads + " and does not say what it reads, so its saved rounds may be of other inputs " +
 			"(to be resumed, a job must begin with a comment `# lockstep-input: URL` for each input, or one with nothing after the colon)", nil
