@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -54,8 +55,8 @@ gen has not finished. The workloads are:
 			} else {
 				_, err = job.runInScratch(cmd.Context(), workload.Program, spec, spec.Out)
 			}
-			if statusOf(err) == report.Refused || err != nil && job.Workers == 0 {
-				spec.GiveBack(cmd.Context())
+			if statusOf(err) == report.Refused || err != nil && (job.Workers == 0 || openedNoRound(job.reported)) {
+				spec.GiveBack(context.WithoutCancel(cmd.Context()))
 			}
 			if err != nil {
 				return err
@@ -81,4 +82,9 @@ gen has not finished. The workloads are:
 	job.add(cmd)
 	require(cmd, "out", "variants", "samples")
 	return cmd
+}
+
+// openedNoRound reports whether a job is known to have ended before it had its workers, so that none can write late.
+func openedNoRound(r *report.Report) bool {
+	return r != nil && r.Epoch == 1 && !r.Unsure && r.LaunchSeconds == 0
 }
