@@ -196,7 +196,7 @@ func (j *jobFlags) emptyReport() error {
 	if j.report == "" {
 		return nil
 	}
-	if err := os.WriteFile(j.report, nil, 0o666); err != nil {
+	if err := writeOwnFile(j.report, nil); err != nil {
 		return fmt.Errorf("--report: %w", err)
 	}
 	return nil
@@ -206,7 +206,7 @@ func (j *jobFlags) emptyReport() error {
 func reportInterrupt(path string) {
 	writingReport.Lock()
 	defer writingReport.Unlock()
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 && !isStandardStream(path) {
 		r := report.Report{Status: report.Failed, Reason: "the command was interrupted, and has not come to an orderly end", Ranks: []report.Rank{}}
 		r.Doubt()
 		data, _ := json.Marshal(r)                        // It holds only strings and numbers.
@@ -243,7 +243,7 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	if startOf(*path) != "" && !strings.HasSuffix(*path, ".json") && !isStandardStream(*path) && !isWrittenBy("--report", *path) {
 		return
 	}
-	data, _ := json.Marshal(report.Report{Status: report.Refused, Reason: why.Error(), Ranks: []report.Rank{}}) // it holds only strings and numbers
+	data, _ := json.Marshal(report.Report{Status: statusOfLine(cmd, why), Reason: why.Error(), Ranks: []report.Rank{}}) // it holds only strings and numbers
 	writeReport(*path, data)
 }
 
@@ -256,7 +256,7 @@ func writeReport(path string, data []byte) {
 	}
 	writingReport.Lock()
 	defer writingReport.Unlock()
-	if err := os.WriteFile(path, append(data, '\n'), 0o666); err != nil {
+	if err := writeOwnFile(path, append(data, '\n')); err != nil {
 		fmt.Fprintln(os.Stderr, "lockstep: the report is lost:", err)
 	}
 }

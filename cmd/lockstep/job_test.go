@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -234,5 +235,23 @@ func TestALineThatIsNotUnderstoodSparesWhatMayBeItsInput(t *testing.T) {
 		if after, _ := os.ReadFile("q.sql"); string(after) != "SELECT 1" {
 			t.Errorf("with %q the query has become %q", words, after)
 		}
+	}
+}
+
+func TestAReportOnStandardOutputIsAddedToTheLogThere(t *testing.T) {
+	log, err := os.Create(t.TempDir() + "/log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	defer func(own *os.File) { os.Stdout = own }(os.Stdout)
+	os.Stdout = log
+	log.WriteString("last night\n")
+	root := rootCommand()
+	root.SetArgs([]string{"gen", "--out", t.TempDir(), "--variants", "10", "--samples", "10", "--report", fmt.Sprint("/dev/fd/", log.Fd())})
+	err = root.ExecuteContext(t.Context())
+	text, _ := os.ReadFile(log.Name())
+	if !strings.HasPrefix(string(text), "last night\nGenerated") || !strings.Contains(string(text), "\n"+`{"status":"succeeded"`) {
+		t.Errorf("it ended with %v, and the log has %.100q", err, text)
 	}
 }

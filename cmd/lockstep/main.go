@@ -73,9 +73,17 @@ func execute() int {
 	fmt.Fprintln(os.Stderr, "lockstep:", err)
 	if !understood {
 		reportRefusal(cmd, err)
-		return report.Refused.ExitCode()
+		return statusOfLine(cmd, err).ExitCode()
 	}
 	return statusOf(err).ExitCode()
+}
+
+// statusOfLine is statusOf for a command line that was not understood, or whose files could not be read.
+func statusOfLine(cmd *cobra.Command, err error) report.Status {
+	if cmd.Name() == "verify" {
+		return statusOf(unchecked{err})
+	}
+	return statusOf(refusal{err})
 }
 
 // statusOf returns how a command has ended, for its exit status and its report alike.

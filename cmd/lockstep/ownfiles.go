@@ -32,12 +32,26 @@ func checkNoProgramsInput(cmd *cobra.Command, flags *pflag.FlagSet, flag, file s
 }
 
 // isStandardStream reports whether a name such as /dev/stdout leads to a file that the command prints to anyway.
-func isStandardStream(file string) bool {
+func isStandardStream(file string) bool { return standardStream(file) != nil }
+
+// standardStream returns nil unless it is such a regular file.
+func standardStream(file string) *os.File {
 	info, _ := os.Stat(file) // Nil is the same as no file.
-	return slices.ContainsFunc([]*os.File{os.Stdout, os.Stderr}, func(stream *os.File) bool {
-		own, _ := stream.Stat()
-		return os.SameFile(info, own)
-	})
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if own, _ := stream.Stat(); os.SameFile(info, own) && own.Mode().IsRegular() {
+			return stream
+		}
+	}
+	return nil
+}
+
+// writeOwnFile replaces a file's text. To a standard stream it adds, since that may be a log of the user's.
+func writeOwnFile(file string, data []byte) error {
+	if stream := standardStream(file); stream != nil {
+		_, err := stream.Write(data)
+		return err
+	}
+	return os.WriteFile(file, data, 0o666)
 }
 
 // reportStart matches a report also if a full disk has cut it short.

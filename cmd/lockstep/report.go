@@ -41,7 +41,7 @@ traffic by rank and route, and the heavy keys.`,
 				return err
 			}
 			path = cmp.Or(path, name+".html")
-			if err := os.WriteFile(path, page.Bytes(), 0o666); err != nil {
+			if err := writeOwnFile(path, page.Bytes()); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "Wrote", path)
