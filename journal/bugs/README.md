@@ -212,6 +212,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [gateways-499-ends-a-job](gateways-499-ends-a-job.md): A gateway's status 425, 460 or 499 failed a job, or refused it if it met the first listing.
 - [gen-succeeds-without-a-nodes-files](gen-succeeds-without-a-nodes-files.md): If a launcher's node lacked the shared mount, `gen` wrote that node's files into the empty mount point and exited with 0.
 - [gen-takes-other-files-for-its-own](gen-takes-other-files-for-its-own.md): If other tables had been copied over an interrupted `gen`'s, its repeat reported a million rows, and the table had 2,000.
+- [gen-without-a-worker-blocks-its-place](gen-without-a-worker-blocks-its-place.md): `gen --workers` that failed because the scheduler was down left marks, for which its retry was refused.
 - [gen-writes-into-a-finished-output](gen-writes-into-a-finished-output.md): `gen --out` a folder of a finished output added rows to it for every reader that takes all folders.
 - [glob-behind-a-linked-directory-gains-a-column](glob-behind-a-linked-directory-gains-a-column.md): After `cd` through a link to `day=2024-01-01`, the glob `*.parquet` has the column `day`, which it lacked in 08eb69c1.
 - [glob-beside-a-table-fails-its-commit](glob-beside-a-table-fails-its-commit.md): A job that read `lake/*/monday.parquet` failed with "has changed since the job read it" when another writer committed to `lake/all`, of which it had read nothing.
@@ -255,6 +256,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [interrupted-gen-leaves-half-a-table](interrupted-gen-leaves-half-a-table.md): After Ctrl-C, `gen` left some of a table's files, which a query read with status 0, and its own command was refused.
 - [invalid-line-overwrites-its-query](invalid-line-overwrites-its-query.md): `sql -f q.sql --report q.sql` was refused for `-f`, and its report replaced the query.
 - [invalid-line-still-overwrites-its-input](invalid-line-still-overwrites-its-input.md): A refused line overwrote a user's file that it named as `@list` or `-fFILE`, or that followed a `--report` with no value.
+- [io-error-on-a-list-is-a-refusal](io-error-on-a-list-is-a-refusal.md): `ESTALE` or `EIO` in reading an `@FILE` or an `--env-file` gave status 2, so a schedule dropped the night.
 - [job-and-its-copy-share-a-rendezvous](job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
 - [job-outlives-a-terminated-python](job-outlives-a-terminated-python.md): When a scheduler terminated a script, its job ran on unseen, and replaced the earlier output.
 - [job-takes-replies-from-its-copy](job-takes-replies-from-its-copy.md): A job and a copy of its location, resumed at once through one rendezvous, linked to each other's workers and committed each other's replies.
@@ -360,6 +362,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [missing-partition-column-is-refused](missing-partition-column-is-refused.md): A result that lacked a table's nullable partition column was refused, though missing columns are promised to be NULL.
 - [module-edited-in-a-run-gets-the-old-answer](module-edited-in-a-run-gets-the-old-answer.md): An edit during round 1, of a module in a folder that the program computes, gave rounds of both versions with status 0, and hid all later edits too.
 - [moment-of-a-full-disk-fails-the-job](moment-of-a-full-disk-fails-the-job.md): A job failed at once if its output directory had no room for two seconds, where the documents give a full store a minute.
+- [moment-of-io-errors-refuses-a-job](moment-of-io-errors-refuses-a-job.md): A write to a directory failed with "file exists" if an I/O error hit both its sync and the removal of its temporary file.
 - [most-workers-lossy-are-kept](most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
 - [mount-away-for-a-moment-leaves-a-gap-in-the-log](mount-away-for-a-moment-leaves-a-gap-in-the-log.md): A job wrote log entries below the bare mount point while its file system was unmounted, and could never be resumed afterwards.
 - [named-s3-file-needs-a-listing](named-s3-file-needs-a-listing.md): A named S3 file was refused if its bucket allowed reads but no listing.
@@ -397,7 +400,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [one-dash-leaves-last-nights-report](one-dash-leaves-last-nights-report.md): After `-how` for `--how` the command exited with 2, and its report still said that it had succeeded.
 - [one-death-fails-a-program-that-words-its-errors](one-death-fails-a-program-that-words-its-errors.md): If a Go step returned a file's error with `%v`, one death in a round that is redone failed its job.
 - [one-host-without-its-mount-ends-a-join](one-host-without-its-mount-ends-a-join.md): A job on lab hosts failed if one of them lacked the shared output folder or had it read-only, and could leave half of its files visible.
-- [one-io-error-before-publishing-fails-the-job](one-io-error-before-publishing-fails-the-job.md): One `EIO` in a directory's check before publishing fails the job, and the same command then finishes it.
+- [one-io-error-before-publishing-fails-the-job](one-io-error-before-publishing-fails-the-job.md): One `EIO` in a directory's check before publishing failed the job, and the same command then finished it.
+- [one-stale-stat-refuses-an-overwrite](one-stale-stat-refuses-an-overwrite.md): If a command's first look at its output directory got `ESTALE` or `EIO`, `--overwrite` was refused, saying that another job had been run there.
 - [one-word-switches-the-shuffles-check-off](one-word-switches-the-shuffles-check-off.md): One value that is no number to Arrow, such as `''`, switches off a shuffle's check for keys that round alike, so DuckDB's join can lack rows.
 - [one_sided_route_never_gets_a_relay](one_sided_route_never_gets_a_relay.md): A pair with a route in one direction only never got a tunnel for the other.
 - [op-bound-to-a-dict-or-an-object-fails-a-right-program](op-bound-to-a-dict-or-an-object-fails-a-right-program.md): The check for ops in different orders failed right programs, and crashed on two kinds of settings object.
@@ -488,6 +492,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [python-input-behind-links-never-runs](python-input-behind-links-never-runs.md): A Python program failed every time if its relative input was a link out of a working directory that had been entered through a link.
 - [python-output-layouts-make-pyarrow-raise](python-output-layouts-make-pyarrow-raise.md): A Python program committed files that pyarrow could not read as one table.
 - [python-output-of-mixed-numbers-is-refused](python-output-of-mixed-numbers-is-refused.md): A Python program failed for files whose numbers had different types, though they read back exactly.
+- [python-rerun-passes-over-a-failed-night](python-rerun-passes-over-a-failed-night.md): A Python program's command reported last night's result, though a job had since failed in a table that it declares.
 - [python-source-pins-the-machine](python-source-pins-the-machine.md): A Python program that touched sys.path had whole folders of the machine hashed as its source.
 - [python-takes-an-empty-name-for-the-directory](python-takes-an-empty-name-for-the-directory.md): From Python, an empty name in a list of files added the current directory to the table.
 - [python-takes-arguments-apart](python-takes-arguments-apart.md): From Python, a program's arguments were changed if they were bytes or a mapping.
@@ -514,6 +519,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [refused-night-blocks-its-table](refused-night-blocks-its-table.md): A job that was refused after its claim left a folder for which every job on the table around it was refused.
 - [refused-overwrite-deletes-output](refused-overwrite-deletes-output.md): A command with `--overwrite` that was refused had already deleted the earlier output.
 - [refused-overwrite-displaces-a-job](refused-overwrite-displaces-a-job.md): A command with `--overwrite` that was refused for its links cost an unfinished job all its saved rounds.
+- [refused-resume-hides-a-failed-night](refused-resume-hides-a-failed-night.md): If a job had failed before it saved a round, and its resume was refused, the table around it was read without that night, with status 0.
 - [regained-job-gives-way-later](regained-job-gives-way-later.md): A job that had regained its location lost it for good when the next `--overwrite` was refused.
 - [relatives-misreads-its-table](relatives-misreads-its-table.md): The example `relatives` read a DECIMAL kinship of 0.01 as 1, and a NULL as sample 0.
 - [relay-drops-a-slow-receiver](relay-drops-a-slow-receiver.md): A relay dropped a worker that was reading steadily, but slowly.
@@ -529,6 +535,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [replaced-null-partition-keeps-rows](replaced-null-partition-keeps-rows.md): `replace-partitions` left a Delta file in place if the log spelled its NULL partition as an empty string, so its rows were doubled.
 - [replaced-worker-gets-its-rank-back](replaced-worker-gets-its-rank-back.md): A worker that had been replaced got its rank back from the next coordinator.
 - [replacements-before-the-first-save-are-not-counted](replacements-before-the-first-save-are-not-counted.md): A report did not count replacements for workers that were lost with their coordinator.
+- [replacements-call-fails-a-saving-handler](replacements-call-fails-a-saving-handler.md): One death failed a job whose `ServeConfined` handler saved its requests, though the step ended with a barrier as it should.
 - [replacements-lost-with-the-store](replacements-lost-with-the-store.md): A job that failed without its log reported no replacements.
 - [report-beside-the-inputs](report-beside-the-inputs.md): A join whose report or events lay in an input's directory could not be run again.
 - [report-empties-a-programs-input](report-empties-a-programs-input.md): If `--report` or `--events` named a file that a program reads, `lockstep run` destroyed or changed it, and the job committed a wrong count.
@@ -538,6 +545,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [report-named-in-bytes](report-named-in-bytes.md): Python's `report=b"x.json"` wrote a file named `b'x.json'`.
 - [report-of-an-env-file-stays-last-nights](report-of-an-env-file-stays-last-nights.md): After a refusal, a report that only an `--env-file` named still said that the job had succeeded.
 - [report-times-leave-out-the-gap](report-times-leave-out-the-gap.md): The times in a report left out the time without a coordinator.
+- [report-to-stdout-empties-the-log](report-to-stdout-empties-the-log.md): `--report /dev/stdout >> nightly.log` cut that log to nothing, with status 0.
 - [require-direct-fails-where-it-should-refuse](require-direct-fails-where-it-should-refuse.md): A job that `--require-direct` should refuse could fail instead, and keep its location.
 - [rerun-deletes-a-users-converted-file](rerun-deletes-a-users-converted-file.md): If `_SUCCESS` was gone, the same command deleted any `.parquet` file that had the name of one of its text files.
 - [rerun-passes-over-an-unfinished-night](rerun-passes-over-an-unfinished-night.md): A command that was run again reported last night's result as finished, although its table now held the output of a job that had failed.
@@ -573,6 +581,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [s3-with-an-old-disk-leaves-a-gap-in-the-log](s3-with-an-old-disk-leaves-a-gap-in-the-log.md): If an S3 server came back some rounds old, the job went on confirming rounds beyond a gap in its log, and none could be resumed.
 - [same-command-behind-a-linked-directory-is-another-job](same-command-behind-a-linked-directory-is-another-job.md): The same command in the same directory was refused as another job, if that directory was reached through a symbolic link.
 - [sample-of-a-key-that-grows-kills-workers](sample-of-a-key-that-grows-kills-workers.md): A join on a computed key that is far longer than its column ran out of memory in its sampling round.
+- [save-after-its-round-is-dropped](save-after-its-round-is-dropped.md): A goroutine that a step had left running could save state that no later round got, and the job succeeded.
 - [save-needs-five-times-the-state](save-needs-five-times-the-state.md): Saving a Python state of half of r.memory killed every worker.
 - [saved-copy-of-the-log-is-called-a-gap](saved-copy-of-the-log-is-called-a-gap.md): A `log.tgz` or a `log.bak/` beside a job's log failed `status` and the job's command.
 - [saved-go-value-comes-back-changed](saved-go-value-comes-back-changed.md): An `int` in a `map[string]any` came back a `uint64`, and a pointer to a nil slice came back nil, both without an error.
@@ -641,6 +650,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [standby-finds-its-port-taken-too-late](standby-finds-its-port-taken-too-late.md): A standby whose port was taken exited at the moment that it was needed.
 - [standby-in-another-directory-fails-a-program](standby-in-another-directory-fails-a-program.md): A standby that took over a Python job with a relative input ended it, saying that the input had no files or had changed.
 - [standby-miscounts-the-gap](standby-miscounts-the-gap.md): A standby's takeover counted the time since the log's last entry as 5.5 s, whatever it was.
+- [standby-of-a-copy-tells-the-command-of-success](standby-of-a-copy-tells-the-command-of-success.md): A command that had lost its store exited with 0, with no output, when its standby finished a copy of the job in another bucket.
 - [standby-of-a-restored-log-waits-for-ever](standby-of-a-restored-log-waits-for-ever.md): A standby neither took over nor ended if its job had been restored and resumed while it was paused.
 - [standby-refuses-an-s3a-url](standby-refuses-an-s3a-url.md): A standby refused the `s3a://` URL that its job had taken.
 - [standby-restarts-a-job-stopped-in-an-outage](standby-restarts-a-job-stopped-in-an-outage.md): A standby finished a job that Ctrl-C had stopped, if both the coordinator and the store were away.
@@ -689,6 +699,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [table-with-only-nulls-in-a-list-is-refused](table-with-only-nulls-in-a-list-is-refused.md): A pyarrow table was refused if a list's elements, or a member of them, had Arrow's null type.
 - [tables-copied-to-each-node-are-called-changed](tables-copied-to-each-node-are-called-changed.md): A job whose nodes each had a copy of its tables failed, saying falsely that they had changed.
 - [tables-from-a-lazy-mapping-are-mixed-up](tables-from-a-lazy-mapping-are-mixed-up.md): With a mapping that loads each table when it is asked, such as a shelve, a query summed an earlier month's rows under a later month's name.
+- [takeover-charges-old-time-to-the-round](takeover-charges-old-time-to-the-round.md): A new coordinator could fail a healthy job at once, saying that its round had timed out.
 - [takeover-puts-the-timeout-off](takeover-puts-the-timeout-off.md): A new coordinator forgot how long the last had waited, so a stuck job ran on well past its `--round-timeout`.
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
@@ -755,6 +766,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [wide-rows-kill-workers-that-fill-by-pull](wide-rows-kill-workers-that-fill-by-pull.md): Workers of 128 MiB were killed in a second build, since a finished round's handler kept its tables.
 - [wide-table-kills-small-workers](wide-table-kills-small-workers.md): A table of hundreds of columns killed small workers, and the job was not refused.
 - [window-waits-for-a-replaced-worker](window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
+- [woken-command-fails-its-standbys-job](woken-command-fails-its-standbys-job.md): After a pause longer than `--round-timeout`, a coordinator failed the job at once, even if a standby had carried it on meanwhile.
 - [worker-in-another-directory-reads-no-input](worker-in-another-directory-reads-no-input.md): A Python program with a relative input committed a total of 0, or that of another folder, if its launcher started workers in another directory.
 - [worker-overwrites-an-earlier-output](worker-overwrites-an-earlier-output.md): A worker of the stack could replace a committed file of any earlier job below the output prefix.
 - [worker-with-more-to-compute-is-replaced](worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.
