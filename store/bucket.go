@@ -65,6 +65,7 @@ func openBucket(ctx context.Context, location string) (Store, error) {
 		usesTLS := !strings.HasPrefix(aws.ToString(o.BaseEndpoint), "http:")
 		o.HTTPClient = client.httpClient(cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport(), usesTLS)
 		o.RetryMaxAttempts = 1 // a call also sees stalls and broken bodies
+		o.APIOptions = append(o.APIOptions, numberTries)
 		o.ContinueHeaderThresholdBytes = -1
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired

@@ -176,14 +176,14 @@ func (c call[T]) run(ctx context.Context) (value T, err error) {
 // enter starts a try after a pause.
 func (r *race[T]) enter(ctx context.Context, pause time.Duration) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx)) // a loser may outlive the call
-	e, isRepeat := &runningTry[T]{watch{kind: r.kind, cuts: r.cuts, cancel: cancel, body: &r.body}, make(chan outcome[T], 1)}, r.entered > 0
+	e, earlier := &runningTry[T]{watch{kind: r.kind, cuts: r.cuts, cancel: cancel, body: &r.body}, make(chan outcome[T], 1)}, r.entered
 	r.tries = append(r.tries, e)
 	r.entered++
 	go func() {
 		if pause > 0 {
 			_ = sleep(ctx, pause) // send sees whether ctx has ended
 		}
-		value, err := r.send(ctx, &e.watch, isRepeat)
+		value, err := r.send(context.WithValue(ctx, earlierTriesKey{}, earlier), &e.watch)
 		e.answer <- outcome[T]{value, err}
 		cancel(nil)
 		select {
@@ -193,12 +193,17 @@ func (r *race[T]) enter(ctx context.Context, pause time.Duration) {
 	}()
 }
 
-// repeatKey marks the context of a try that is not its call's first.
-type repeatKey struct{}
+type earlierTriesKey struct{}
+
+// earlierTries returns how many tries a call had started before the one that ctx belongs to.
+func earlierTries(ctx context.Context) int {
+	n, _ := ctx.Value(earlierTriesKey{}).(int)
+	return n
+}
 
 // send runs a try, once it has room in its window and a connection.
-func (c *call[T]) send(ctx context.Context, w *watch, isRepeat bool) (value T, err error) {
-	k := c.kind
+func (c *call[T]) send(ctx context.Context, w *watch) (value T, err error) {
+	k, isRepeat := c.kind, earlierTries(ctx) > 0
 	leave, err := k.window.enter(ctx, k.client.budget.Load().connections, isRepeat)
 	if err != nil {
 		return value, err
@@ -210,7 +215,6 @@ func (c *call[T]) send(ctx context.Context, w *watch, isRepeat bool) (value T, e
 	k.counter.Add(1)
 	if isRepeat {
 		k.client.retries.Add(1)
-		ctx = context.WithValue(ctx, repeatKey{}, true)
 	}
 	k.running.Add(1)
 	defer k.running.Add(-1)

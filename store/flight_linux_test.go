@@ -38,14 +38,14 @@ func receiveBuffers(t *testing.T, packet int) (first, repeated int) {
 		controlErr := socket.Control(func(fd uintptr) { size, err = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })
 		return size, errors.Join(controlErr, err)
 	}}
-	try := func(isRepeat bool) int {
-		size, err := c.send(t.Context(), &watch{kind: c.kind, cancel: func(error) {}}, isRepeat)
+	try := func(earlier int) int {
+		size, err := c.send(context.WithValue(t.Context(), earlierTriesKey{}, earlier), &watch{kind: c.kind, cancel: func(error) {}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		return size
 	}
-	return try(false), try(true)
+	return try(0), try(1)
 }
 
 func TestASlowLinksDownloadsFitItsQueueTogether(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"net"
@@ -13,6 +14,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sys/unix"
 )
 
@@ -35,6 +39,15 @@ func (c *Client) httpClient(base *http.Transport, usesTLS bool) *http.Client {
 		Transport:     c.transport.Load(),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
+}
+
+// numberTries tells the server which try of its call a request is. The SDK, which makes one, would call each the first.
+func numberTries(stack *middleware.Stack) error {
+	return stack.Finalize.Insert(middleware.FinalizeMiddlewareFunc("NumberTries",
+		func(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+			in.Request.(*smithyhttp.Request).Header.Set("Amz-Sdk-Request", fmt.Sprint("attempt=", earlierTries(ctx)+1))
+			return next.HandleFinalize(ctx, in)
+		}), new(retry.Attempt).ID(), middleware.After)
 }
 
 // CloseIdleConnections frees the descriptors of the connections that no request is using.
@@ -64,7 +77,7 @@ func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, e
 		return nil, err
 	}
 	if socket, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) { c.limitBuffers(fd, time.Since(began), ctx.Value(repeatKey{}) != nil) }) // Without that it is only slower.
+		_ = socket.Control(func(fd uintptr) { c.limitBuffers(fd, time.Since(began), earlierTries(ctx) > 0) }) // Without that it is only slower.
 	}
 	return &connection{Conn: conn, client: c}, nil
 }

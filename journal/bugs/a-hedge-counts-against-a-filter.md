@@ -1,11 +1,13 @@
-# A test counted a hedged read against a filter
+# A test counted hedges and second copies against a filter
 
-`TestAFilterForOneChromosomeReadsATenthOfTheTable` failed once on a busy machine, with 10.7% read where 6.6% is usual.
+`TestAFilterForOneChromosomeReadsATenthOfTheTable` failed twice on busy machines, with 10.7% read where 6.6% is usual.
 
-**Found by** our own CI, at a load of about 140.
+**Found by** our own CI.
 
-**Cause.** The test adds up the ranges that are asked for, so a read that is slow and is sent again counts twice. That run's requests were not kept. With one large read stalled on purpose, the same job read 10.4%.
+**Cause.** The test added up every range that was asked for. The clock decides two kinds of those. Of 67 runs on two cores beside 14 busy loops, one passed the limit for a hedged read (10.3%), and two for a second copy of a late worker's work (11.3% and 18.1%). Both are what the system should do.
 
-**Open.** The test is as it was, and can fail on a very busy machine. A fix needs requests that say whether they are hedges.
+**Fix.** Each request now tells the server which try of its call it is, in the SDK's own header, which used to call every try the first. The test adds up first tries, and holds them to the same tenth unless the report has a late worker. Two checks are new, and hold in every run: the bytes that any request covered, and the sum on one worker, where nobody can make a second copy. The test of a dry run's reads had the same flaw, and leaves repeats out too.
 
-**Tries that failed.** Leaving out as many repeats as the report counts still failed with the stalled read. So did leaving out those that the proxy saw to be slow: it records a stalled request at once, and cannot see a slow client. Measuring again if only repeats passed the limit was undone: an independent check found that a bug which reads twice now and then could pass.
+**Test.** `TestStalledRequestsAreSentAgainAndReadsResume` checks the header.
+
+**Tries that failed.** Leaving out as many repeats as the report counts still failed with a read that was stalled on purpose. So did leaving out those that the proxy saw to be slow: it records a stalled request at once, and cannot see a slow client. Measuring again if only repeats passed the limit was undone: an independent check found that a bug which reads twice now and then could pass. All three rested on the guess that hedges were the only cause. Only runs on starved cores, with each request printed, showed the second copies.

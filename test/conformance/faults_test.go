@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -73,6 +74,10 @@ func TestStalledRequestsAreSentAgainAndReadsResume(t *testing.T) {
 	records, after := proxy.Records(), p.shared.Requests()
 	if last := records[len(records)-1]; last.Range != fmt.Sprintf("bytes=%d-%d", 1<<19, 1<<20-1) {
 		t.Errorf("the second try read %s, not the second half", last.Range)
+	}
+	// Each of the two calls has one first try, which its hedge may have ended before it arrived.
+	if firsts := slices.DeleteFunc(records, func(r s3proxy.Record) bool { return !strings.HasSuffix(r.Key, "/k") || r.IsRepeat() }); len(firsts) > 2 {
+		t.Errorf("the server was told that these are first tries: %+v", firsts)
 	}
 	if after.Retries-before.Retries < 2 || after.BytesRead-before.BytesRead != 1<<20 {
 		t.Errorf("the counts went from %+v to %+v", before, after)

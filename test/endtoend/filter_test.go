@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"flag"
@@ -260,26 +261,61 @@ func TestAFilterForOneChromosomeReadsATenthOfTheTable(t *testing.T) {
 			write(t, j.Right+"/a.parquet", "SELECT i AS sample_id, i % 7 AS population FROM range(1000) t(i)")
 			j.On, j.LeftWhere = []string{"sample_id"}, "chrom = 'chr21'"
 			all := value[int64](t, "SELECT sum(size)::BIGINT FROM read_blob("+duck.Quote(j.Left+"/**")+")")
-			for _, plan := range []string{"shuffle", "lookup"} {
-				proxy, err := s3proxy.Start(j.server.Endpoint, nil)
-				must(t, err)
-				summary := command.Succeed(t, s3server.Env(proxy.Endpoint), j.args("join", "--workers", "4", "--plan", plan, "--overwrite")...)
-				proxy.Close()
-				var read int64
-				for _, r := range proxy.Records() {
-					var first, last int64
-					if n, _ := fmt.Sscanf(r.Range, "bytes=%d-%d", &first, &last); n == 2 && strings.HasPrefix(r.Key, "variants/") {
-						read += last + 1 - first
+			// One worker has nobody to make a second copy, so the limit always holds for all that it asks for.
+			for _, workers := range []string{"1", "4"} {
+				for _, plan := range []string{"shuffle", "lookup"} {
+					proxy, err := s3proxy.Start(j.server.Endpoint, nil)
+					must(t, err)
+					path := filepath.Join(t.TempDir(), "report.json")
+					summary := command.Succeed(t, s3server.Env(proxy.Endpoint), j.args("join", "--workers", workers, "--plan", plan, "--overwrite", "--report", path)...)
+					proxy.Close()
+					asked, covered := bytesRead(proxy.Records(), "variants/")
+					copied := workers != "1" && hadALateWorker(t, path)
+					t.Logf("by %s on %s workers, %d of %d bytes were asked for, and %d covered; second copies: %t", plan, workers, asked, all, covered, copied)
+					if asked == 0 || covered > all/10 || asked > all/10 && !copied || !strings.Contains(summary.Stdout, "the filter keeps 40,000 rows") {
+						t.Error(summary)
 					}
+					command.Succeed(t, j.env(), j.args("verify")...)
 				}
-				t.Logf("by %s, %.1f%% of %d bytes were read", plan, 100*float64(read)/float64(all), all)
-				if read == 0 || read > all/10 || !strings.Contains(summary.Stdout, "the filter keeps 40,000 rows") {
-					t.Error(summary)
-				}
-				command.Succeed(t, j.env(), j.args("verify")...)
 			}
 		})
 	}
+}
+
+// bytesRead adds up the ranges of the first tries under a prefix, and counts the bytes that any try covered.
+func bytesRead(records []s3proxy.Record, prefix string) (asked, covered int64) {
+	ranges := map[string][][2]int64{}
+	for _, r := range records {
+		var first, last int64
+		if n, _ := fmt.Sscanf(r.Range, "bytes=%d-%d", &first, &last); n == 2 && strings.HasPrefix(r.Key, prefix) {
+			ranges[r.Key] = append(ranges[r.Key], [2]int64{first, last + 1})
+			if !r.IsRepeat() {
+				asked += last + 1 - first
+			}
+		}
+	}
+	for _, ofFile := range ranges {
+		slices.SortFunc(ofFile, func(a, b [2]int64) int { return cmp.Compare(a[0], b[0]) })
+		var end int64
+		for _, r := range ofFile {
+			covered, end = covered+max(r[1]-max(r[0], end), 0), max(end, r[1])
+		}
+	}
+	return asked, covered
+}
+
+// hadALateWorker tells whether a report has work that was done twice for a worker's lateness, as it is on a busy machine.
+func hadALateWorker(t *testing.T, path string) bool {
+	type work struct{ Why string }
+	var r struct {
+		Notes struct {
+			SecondCopies struct{ Work []work } `json:"second_copies"`
+		}
+	}
+	data, err := os.ReadFile(path)
+	must(t, err)
+	must(t, json.Unmarshal(data, &r))
+	return slices.ContainsFunc(r.Notes.SecondCopies.Work, func(w work) bool { return w.Why != "declined" }) // The other reasons go by the clock.
 }
 
 func TestAFilterIsPartOfTheJob(t *testing.T) {

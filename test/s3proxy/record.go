@@ -1,6 +1,7 @@
 package s3proxy
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -22,6 +23,8 @@ type Record struct {
 	IfNoneMatch bool   `json:"if_none_match,omitempty"`
 	Sent        int64  `json:"sent"`     // bytes of the request's body
 	Received    int64  `json:"received"` // bytes of the server's answer
+	// Try is the client's number for this sending of the request, from 1.
+	Try int `json:"try,omitempty"`
 	// Body is the request's, for delete-many and for a put of a .json or _SUCCESS.
 	Body string `json:"body,omitempty"`
 	// Status is the server's answer, whether or not the client got it. It is
@@ -36,6 +39,9 @@ func (r Record) Writes() bool {
 	return r.Op == "put" || r.Op == "begin" || r.Op == "part" || r.Op == "copy" || r.Op == "complete"
 }
 
+// IsRepeat tells whether the client sent the request again, because it was slow or had failed.
+func (r Record) IsRepeat() bool { return r.Try > 1 }
+
 func describe(req *http.Request, body []byte) Record {
 	query := req.URL.Query()
 	r := Record{
@@ -44,6 +50,7 @@ func describe(req *http.Request, body []byte) Record {
 	}
 	r.Bucket, r.Key, _ = strings.Cut(strings.TrimPrefix(req.URL.Path, "/"), "/")
 	r.Part, _ = strconv.Atoi(query.Get("partNumber"))
+	_, _ = fmt.Sscanf(req.Header.Get("Amz-Sdk-Request"), "attempt=%d", &r.Try) // A presigned request does not say.
 	r.Op = strings.ToLower(req.Method)
 	switch {
 	case r.Op == "get" && query.Has("uploads"):
