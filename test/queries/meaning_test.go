@@ -97,7 +97,7 @@ func TestNoSpellingOfARangeTestsEveryPair(t *testing.T) {
 	})
 }
 
-func TestJSONStaysJSONUntilItMeetsAnotherString(t *testing.T) {
+func TestJSONStaysJSONUntilItIsCastOrComputedWith(t *testing.T) {
 	withTables(t, map[string]string{"t": "SELECT i AS k, nullif(i % 3, 0)::JSON AS js, {'a': [js]} AS st, i::VARCHAR AS s FROM range(9) _(i)"}, func(j judge) {
 		for text := range strings.Lines(`SELECT js, st, count(DISTINCT k) n FROM t GROUP BY ALL
 			SELECT js, st.a[1] e, CASE WHEN k > 3 THEN js END c, upper(js) u, js || 'x' x, js::VARCHAR v, js::INT n FROM t WHERE js <> '2'
@@ -109,9 +109,11 @@ func TestJSONStaysJSONUntilItMeetsAnotherString(t *testing.T) {
 			}
 		}
 		job := j.start(t, "SELECT coalesce(js, '{') c, js FROM t UNION ALL SELECT js, s FROM t", locksteptest.Options{Ranks: 1})
-		_, err := job.Wait()
-		must(t, err)
-		must(t, j.checkOutput(queries.Query{Text: "SELECT coalesce(js::VARCHAR, '{') c, js::VARCHAR js FROM t UNION ALL SELECT js::VARCHAR, s FROM t"}, "FROM "+duck.Table(job.Out)))
+		if _, err := job.Wait(); err == nil || !strings.Contains(err.Error(), "cast the JSON to VARCHAR") { // DuckDB fails too.
+			t.Errorf("text that is no JSON gave %v", err)
+		}
+		const cast = "SELECT coalesce(js::VARCHAR, '{') c, js::VARCHAR js FROM t UNION ALL SELECT js::VARCHAR, s FROM t"
+		j.answers(t, cast, cast)
 	})
 }
 
