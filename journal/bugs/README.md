@@ -126,6 +126,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [deploy_keeps_the_handler](deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [deploy-names-another-key](deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
 - [detached-process-hangs-the-command](detached-process-hangs-the-command.md): The command waited for as long as a process lived that a step had detached.
+- [different-enums-unite-as-text](different-enums-unite-as-text.md): After a union or `coalesce` of two such enums, the greatest of low, mid, high and crit was mid.
 - [directory-with-an-old-disk-leaves-a-gap-in-the-log](directory-with-an-old-disk-leaves-a-gap-in-the-log.md): If a file system came back some rounds old under a running job, the job made a gap in its log and could never be resumed.
 - [doctor-blocks-the-location-that-it-tests](doctor-blocks-the-location-that-it-tests.md): `doctor --scratch URL` left a finished job there, for which every later job in that location was refused.
 - [dotdot-through-symlink](dotdot-through-symlink.md): `..` after a symbolic link named another directory than it does for every other program.
@@ -182,6 +183,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
 - [file-lost-just-before-success](file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
 - [file-that-the-store-cannot-return](file-that-the-store-cannot-return.md): A file that the store failed to return stopped the job until it was removed.
+- [filled-or-united-ordered-category-is-refused](filled-or-united-ordered-category-is-refused.md): A query could not write `coalesce(band, 'adult')` or a union of pandas' ordered categories, though 08eb69c1 gave DuckDB's rows.
 - [filter-after-chained-withs-kills-workers](filter-after-chained-withs-kills-workers.md): A filter on a column that 20 WITH steps had recoded grew to hundreds of thousands of terms, and workers were killed for their memory.
 - [filter-makes-a-lookup-lose-its-order](filter-makes-a-lookup-lose-its-order.md): A filter could make a lookup shuffle, and lose a sorted table's order.
 - [filter-makes-the-larger-table-the-build](filter-makes-the-larger-table-the-build.md): A join that worked failed for want of memory once a filter dropped 5% of it.
@@ -372,6 +374,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [names_not_utf8](names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
 - [nat-outside-fastparquets-bounds](nat-outside-fastparquets-bounds.md): A filter kept or lost a row with pandas' `NaT` according to its row group, if fastparquet wrote the column as required.
 - [nat-timeout-of-one-second](nat-timeout-of-one-second.md): Behind `--nat-timeout 1s`, healthy workers were replaced as cut off until the job failed.
+- [nested-arrowdtype-makes-pandas-raise](nested-arrowdtype-makes-pandas-raise.md): If pandas had saved an input's list, struct or map with `dtype_backend="pyarrow"`, it raised on the output.
 - [nested-below-a-partition](nested-below-a-partition.md): A job could write below another output's partition, or into one whose `_lockstep` was gone.
 - [nested-delta-variant-becomes-its-bytes](nested-delta-variant-becomes-its-bytes.md): A variant within a struct lost Spark's mark once the struct had gained or renamed a member.
 - [nested-outputs-at-once](nested-outputs-at-once.md): Two jobs, one in a partition of the other, both succeeded if the inner one was slow to plan.
@@ -448,6 +451,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [pandas-dtype-of-one-file-cuts-the-others](pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
 - [pandas-rounds-a-column-that-a-file-lacks](pandas-rounds-a-column-that-a-file-lacks.md): pandas rounded large integers in a column that one of the table's files lacked.
 - [pandas-rounds-integers-of-a-table-with-an-empty-list](pandas-rounds-integers-of-a-table-with-an-empty-list.md): pandas read 2^60 + 1 as 2^60 from a list of a join's output, if that value's file had an empty list and another file a NULL in one.
+- [pandas-rounds-integers-with-a-stale-dtype](pandas-rounds-integers-with-a-stale-dtype.md): After a left join, pandas read 2^60 + 1 as a float if the input's metadata still called that column floats, timestamps or durations.
 - [pandas-rounds-nested-integers-of-a-join](pandas-rounds-nested-integers-of-a-join.md): pandas read integers beyond 2^53 in a struct or a list as floats, once a join or another file had put a NULL among them.
 - [pandas-takes-a-replaced-column-for-booleans](pandas-takes-a-replaced-column-for-booleans.md): pandas could not read an outer join's output if an input's metadata still called a replaced column `bool`.
 - [pandas-takes-durations-for-integers](pandas-takes-durations-for-integers.md): pandas could not read a full join's output if one table had its key of durations as a categorical.

@@ -569,3 +569,40 @@ def test_text_that_becomes_json_must_spell_it():
             run(query)
     with pytest.raises(lockstep.Refused, match="CAST one of them"):  # DuckDB would put it in quotes.
         run("SELECT j FROM t UNION ALL SELECT d FROM t")
+
+
+def test_ordered_categories_can_be_filled_and_united():
+    rows = in_order("low", "mid", "high")
+    pq.write_table(rows.append_column("s", pa.StructArray.from_arrays([rows["c"].chunk(0)], ["m"])), "t.parquet")
+    as_in_duckdb("SELECT coalesce(c, 'mid'), nullif(c, 'low'), CASE WHEN c = 'mid' THEN 'low' ELSE c END FROM t")
+    as_in_duckdb("SELECT * FROM t UNION ALL SELECT * FROM t")
+    as_in_duckdb("SELECT DISTINCT c, s FROM t")
+    assert answer("SELECT coalesce(c, 'mid') FROM t ORDER BY 1") == ["low", "mid", "high"]
+
+
+def test_enums_with_different_categories_have_no_order_together():
+    for name, order in {"t": ["low", "mid", "high"], "u": ["high", "mid"], "a": ["a", "b"], "b": ["b", "c"]}.items():
+        pl.DataFrame({"k": 1, "c": pl.Series(order, dtype=pl.Enum(order))}).write_parquet(f"{name}.parquet")
+    for rows in "SELECT c FROM t UNION ALL SELECT c FROM u", "SELECT coalesce(t.c, u.c) AS c FROM t JOIN u USING (k)":
+        with pytest.raises(lockstep.Refused, match="ordered categories"):
+            run(f"SELECT max(c) FROM ({rows})", "tu")
+        assert answer(f"SELECT max(c::VARCHAR) FROM ({rows})", "tu") == ["mid"]
+        assert set(pl.read_parquet(run(f"SELECT c FROM ({rows}) WHERE c <> 'mid'", "tu"))["c"]) == {"low", "high"}
+    assert answer("SELECT max(c) FROM (SELECT c FROM a UNION ALL SELECT c FROM b)", "ab") == ["c"]
+
+
+def test_pandas_is_told_no_arrow_dtype_that_it_cannot_parse():
+    values = {"k": [1], "l": [["A"]], "s": [{"m": 1}], "f": pa.array([b"ab"], pa.binary(2)), "j": pa.array(["1"], pa.json_())}
+    pa.table(values).to_pandas(types_mapper=pd.ArrowDtype).to_parquet("t.parquet")
+    for query in "SELECT * FROM t", "SELECT DISTINCT * FROM t", "SELECT * FROM t UNION ALL SELECT * FROM t":
+        row = pd.read_parquet(run(query)).iloc[0]
+        assert (list(row.l), row.s, row.f, row.j) == (["A"], {"m": 1}, b"ab", "1")
+
+
+def test_integers_that_replaced_another_column_stay_exact_in_pandas():
+    old = {"f": 0.5, "t": pd.Timestamp(0), "z": pd.Timestamp(0, tz="Asia/Tokyo"), "d": pd.Timedelta(0)}
+    stale = pa.table(pd.DataFrame({"k": [1], **old})).schema.metadata
+    pq.write_table(pa.table({"k": [1], **dict.fromkeys(old, [2**60 + 1])}, metadata=stale), "u.parquet")
+    pq.write_table(pa.table({"k": [1, 2]}), "t.parquet")
+    frame = pd.read_parquet(run("SELECT * FROM t LEFT JOIN u USING (k)", "tu"))
+    assert [int(frame[name].max()) for name in old] == [2**60 + 1] * len(old)

@@ -50,9 +50,13 @@ func (c *Column) isPolarsEnum(path string) bool {
 	return hint != nil && enumValues(hint.Field) != ""
 }
 
+func (c *Column) enumOrder(path string) *orderedPart {
+	return &orderedPart{categories: func() ([]string, error) { return c.categories(path) }}
+}
+
 // andEnum returns the order of the values of a part and of a Polars enum. An output has them as text.
 func (p *orderedPart) andEnum(enum *Column, path string) *orderedPart {
-	both := p.and(&orderedPart{categories: func() ([]string, error) { return enum.categories(path) }})
+	both := p.and(enum.enumOrder(path))
 	both.chosen = true
 	return both
 }
@@ -187,14 +191,17 @@ func (c *Column) checkCategories() error {
 	return nil
 }
 
-// Chosen returns the meaning of a value that stands for a group: its key, its least or its greatest. An output may have those without their order.
+// Chosen returns the meaning of a value that a query picks among several, such as a group's key, a greatest or the result of a CASE.
+// An output may have those without their order.
 func (c *Column) Chosen() *Column {
-	p := c.ordered[""]
-	if p == nil {
+	if len(c.ordered) == 0 {
 		return c
 	}
 	chosen := *c
-	chosen.ordered = map[string]*orderedPart{"": {p.file, p.categories, true, p.enum}}
+	chosen.ordered = map[string]*orderedPart{}
+	for path, p := range c.ordered {
+		chosen.ordered[path] = &orderedPart{p.file, p.categories, true, p.enum}
+	}
 	return &chosen
 }
 

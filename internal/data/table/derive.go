@@ -223,5 +223,7 @@ func (c *Column) unitePart(path string, a, b *Column, sameType bool) {
 		c.ordered[path] = ours.andEnum(b, path)
 	case theirs != nil && a.isPolarsEnum(path):
 		c.ordered[path] = theirs.andEnum(a, path)
+	case a.isPolarsEnum(path) && b.isPolarsEnum(path) && !c.isPolarsEnum(path): // Their categories differ.
+		c.ordered[path] = a.enumOrder(path).andEnum(b, path)
 	}
 }

@@ -147,8 +147,14 @@ func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 		stated.NumpyType = fmt.Sprint(map[columnar.Kind]string{columnar.Int: "int", columnar.Uint: "uint"}[t.Leaf.Kind], t.Leaf.Bits)
 		stated.PandasType = stated.NumpyType
 	}
-	// Python's own integers come back as NumPy's, and are rounded as those are.
-	if stated.isOneOf("object") && t.Form == columnar.Value && t.Leaf.Bits == 64 && c.keyType() == "plain" {
+	// pandas cannot parse these Arrow dtypes of its own, and would not open the output.
+	if strings.HasSuffix(stated.NumpyType, "[pyarrow]") && (strings.Contains(stated.NumpyType, "<") || strings.HasPrefix(stated.NumpyType, "fixed_size")) {
+		stated.NumpyType = "object"
+	}
+	// Python's own integers come back as NumPy's, and are rounded as those are. So do those that replaced floats or times in pyarrow.
+	family, _, _ := strings.Cut(stated.NumpyType, "[")
+	isIgnored := stated.isOneOf("object") || w.arrow != nil && (stated.isOneOf("float") || family == "datetime64" || family == "timedelta64")
+	if isIgnored && t.Form == columnar.Value && t.Leaf.Bits == 64 && c.keyType() == "plain" {
 		stated.NumpyType = cmp.Or(map[columnar.Kind]string{columnar.Int: "int64", columnar.Uint: "uint64"}[t.Leaf.Kind], "object")
 	}
 	// NumPy's dtypes give way to pandas' own, such as Int64, which has NULLs where int64 turns to floats.

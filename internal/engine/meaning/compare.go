@@ -124,7 +124,7 @@ func extremes(values []*expr.Expr) (_ []*expr.Expr, restore func(*expr.Expr) *ex
 
 // extreme is least or greatest.
 func extreme(op expr.Op, args []*expr.Expr) (*expr.Expr, error) {
-	e, err := oneOf(args, func(values []*expr.Expr) (*expr.Expr, error) {
+	return oneOf(args, func(values []*expr.Expr) (*expr.Expr, error) {
 		values, restore, err := extremes(values)
 		if err != nil {
 			return nil, err
@@ -135,10 +135,6 @@ func extreme(op expr.Op, args []*expr.Expr) (*expr.Expr, error) {
 		}
 		return restore(e), nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return with(e, Of(e).Chosen()), nil
 }
 
 // test applies an operation whose result is true or false, to its operands as prepare returns them.

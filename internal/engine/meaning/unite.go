@@ -221,13 +221,13 @@ func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
 	for _, v := range rest {
 		all = admitting(all, t, v)
 	}
-	return all, nil
+	return all.Chosen(), nil
 }
 
 // admitting returns the meaning of a column of some type once it also has a NULL or a constant.
 func admitting(c *table.Column, t expr.Type, v *expr.Expr) *table.Column {
 	for _, text := range Of(v).Literals() {
-		c = admitting(c, t, expr.String(text)).Chosen()
+		c = admitting(c, t, expr.String(text))
 	}
 	if cast, err := expr.Cast(v, t); err == nil {
 		v = cast
