@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"lockstep/internal/proto/control"
 	"lockstep/internal/python/library"
 	"lockstep/python"
 	"lockstep/store"
@@ -82,6 +83,32 @@ type finder struct {
 	err                 error
 }
 
+// note keeps an error that may pass, which does not say that a module is absent. It returns err.
+func (f *finder) note(err error) error {
+	if control.MayPass(err) {
+		f.err = cmp.Or(f.err, err)
+	}
+	return err
+}
+
+func (f *finder) dir(root string) fs.FS { return notingDir{library.Dir(root), f} }
+
+// notingDir gives its errors to a finder.
+type notingDir struct {
+	library.Dir
+	finder *finder
+}
+
+func (d notingDir) Stat(name string) (fs.FileInfo, error) {
+	info, err := d.Dir.Stat(name)
+	return info, d.finder.note(err)
+}
+
+func (d notingDir) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(d.Dir, name)
+	return entries, d.finder.note(err)
+}
+
 // add carries a file as a module, and what it imports. With no name for it, it only pins it.
 func (f *finder) add(file, name string) {
 	_, carried := f.Modules[name]
@@ -96,7 +123,7 @@ func (f *finder) add(file, name string) {
 		return
 	}
 	content, err := os.ReadFile(file)
-	if name != "" {
+	if err = f.note(err); name != "" {
 		f.Modules[name], f.err = Module{file, content}, cmp.Or(f.err, err)
 	}
 	text := string(content)
@@ -112,7 +139,7 @@ func (f *finder) add(file, name string) {
 			continue
 		}
 		f.seen[f.home+" "+top] = true
-		for _, found := range library.Files(library.Dir(f.home), top) {
+		for _, found := range library.Files(f.dir(f.home), top) {
 			if path.Ext(found) == ".py" {
 				f.add(filepath.Join(f.home, found), moduleName(found))
 			}
@@ -161,8 +188,8 @@ func (f *finder) pinOthers() {
 	for _, root := range f.roots {
 		for _, top := range slices.Concat(f.wanted, f.computedIn(root)) {
 			// A mere folder with a script in it may hold anything, such as the tables.
-			withData := f.readsData && library.IsPackage(root, top)
-			for _, found := range library.Files(library.Dir(root), top) {
+			withData := f.readsData && library.IsPackage(f.dir(root), top)
+			for _, found := range library.Files(f.dir(root), top) {
 				if withData || library.IsCode(found) {
 					f.add(filepath.Join(root, found), "")
 				}
@@ -177,10 +204,10 @@ func (f *finder) computedIn(root string) (names []string) {
 	if !f.computes {
 		return nil
 	}
-	entries, _ := os.ReadDir(root) // What cannot be read, cannot be imported.
+	entries, _ := fs.ReadDir(f.dir(root), ".") // What cannot be read, cannot be imported.
 	for _, entry := range entries {
 		name, _, _ := strings.Cut(entry.Name(), ".")
-		importable, named := library.IsCode(entry.Name()) || library.IsPackage(root, entry.Name()), f.words[name]
+		importable, named := library.IsCode(entry.Name()) || library.IsPackage(f.dir(root), entry.Name()), f.words[name]
 		if importable && named || root == f.home && (importable || named) {
 			names = append(names, name)
 		}
@@ -190,7 +217,7 @@ func (f *finder) computedIn(root string) (names []string) {
 
 func (f *finder) pin(name string) {
 	file, err := os.Open(name)
-	if err != nil {
+	if f.note(err) != nil {
 		return // The step cannot read it either.
 	}
 	defer file.Close()

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -45,5 +46,22 @@ func TestASlashInAProgramIsNoFolderOfModules(t *testing.T) {
 	f := finder{words: map[string]bool{}}
 	if f.scanStrings("sys.path.append('/'.join(parts))", "/app"); slices.Contains(f.roots, "/") {
 		t.Errorf("modules are looked for in %q", f.roots)
+	}
+}
+
+func TestAPackageThatCannotBeListedForAMomentIsNotTakenForAbsent(t *testing.T) {
+	home := t.TempDir()
+	var limit syscall.Rlimit
+	if err := errors.Join(os.Mkdir(home+"/tools", 0o777), os.WriteFile(home+"/tools/__init__.py", nil, 0o666), syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)); err != nil {
+		t.Fatal(err)
+	}
+	f := finder{home: home, roots: []string{home}, wanted: []string{"tools"}}
+	lowered := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max})
+	f.pinOthers()
+	if err := errors.Join(lowered, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)); err != nil {
+		t.Fatal(err)
+	}
+	if !errors.Is(f.err, syscall.EMFILE) {
+		t.Errorf("the search ended with %v", f.err)
 	}
 }

@@ -7,13 +7,14 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-hedge-counts-against-a-filter](a-hedge-counts-against-a-filter.md): `TestAFilterForOneChromosomeReadsATenthOfTheTable` failed once on a busy machine, with 10.7% read where 6.6% is usual.
 - [a-leftover-round-resets-the-count-of-rollbacks](a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
 - [a-named-index-is-lost-if-a-column-has-its-name](a-named-index-is-lost-if-a-column-has-its-name.md): The index of `groupby("depth").agg({"depth": "count"})` was missing from the output, with status 0.
+- [a-note-changes-another](a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
 - [a-programs-filter-compares-stored-values](a-programs-filter-compares-stored-values.md): The `where` of `r.read` and `input.Read` ignored collations, the order of categories and Spark's legacy calendar, so it chose the wrong rows with status 0.
 - [a-query-compares-ordered-categories-as-text](a-query-compares-ordered-categories-as-text.md): `ORDER BY`, `<` and `max` went by the text of ordered categories, so the greatest of low, mid and high was mid.
 - [a-query-joins-and-unites-durations-of-different-units](a-query-joins-and-unites-durations-of-different-units.md): A query compared and united durations by their stored integers, so 7,000 s equalled 7 s.
 - [a-query-joins-on-a-key-with-a-collation](a-query-joins-on-a-key-with-a-collation.md): A query compared strings that have one of Spark's collations byte by byte, so brca1 did not meet BRCA1.
 - [a-query-turns-variants-and-geometries-into-their-bytes](a-query-turns-variants-and-geometries-into-their-bytes.md): After `UNION ALL`, `CASE` or `DISTINCT`, a variant was a plain struct and a geometry a `BLOB`.
 - [a-rank-that-has-rested-is-never-late](a-rank-that-has-rested-is-never-late.md): A rank that had waited for the others' keys could no longer find itself late, and held its round up for 65 s.
-- [a-note-changes-another](a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
+- [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
 - [a-second-of-throttling-ends-a-join-on-lambda](a-second-of-throttling-ends-a-join-on-lambda.md): A join with `--workers auto` failed at once if Lambda answered one question about the function with 429 or 500.
 - [a-starved-worker-is-never-throttled](a-starved-worker-is-never-throttled.md): `TestAThrottledWorkerIsSlowAndCanStillBeFrozenFromOutside` waited for a pause that a starved worker never gets, and its own signal could be merged with the lab's.
 - [abandoners-grow-with-ranks-squared](abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
@@ -22,8 +23,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [absurd-repeats-panic](absurd-repeats-panic.md): An absurd `bench --repeats` failed with a step's panic, where it should be refused.
 - [adopted-workers-do-not-hand-over](adopted-workers-do-not-hand-over.md): Workers that a new coordinator had adopted did not hand over before their deadline.
 - [advice-that-makes-another-job](advice-that-makes-another-job.md): Following the advice of a failed job got the next command refused.
-- [advised_lifetime_fails_again](advised_lifetime_fails_again.md): A job that was resumed with the lifetime that it had asked for failed again, and asked for more.
 - [advised-workers-do-not-do](advised-workers-do-not-do.md): A join ran out of memory with the number of workers that its refusal had asked for.
+- [advised_lifetime_fails_again](advised_lifetime_fails_again.md): A job that was resumed with the lifetime that it had asked for failed again, and asked for more.
 - [all-null-file-changes-the-type](all-null-file-changes-the-type.md): A column that was all NULL in one file gave the table a type that could not hold the others' values.
 - [alleles-on-changed-input](alleles-on-changed-input.md): A Python program was resumed on other input files, and committed a mix of both.
 - [another-range-is-taken-for-the-first](another-range-is-taken-for-the-first.md): A read from an object's start accepted a reply with another range.
@@ -121,10 +122,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [delta-txn-expires](delta-txn-expires.md): On a Delta table with `delta.setTransactionRetentionDuration`, a txn that was repeated after that time was committed twice.
 - [deploy-changes-the-processor](deploy-changes-the-processor.md): Without `--arch`, `deploy` changed a function's processor and said nothing.
 - [deploy-drops-build-tags](deploy-drops-build-tags.md): deploy built a program without the tags that go env -w had set.
+- [deploy-names-another-key](deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
 - [deploy-needs-an-undocumented-right](deploy-needs-an-undocumented-right.md): With just the documented rights, `deploy` was refused unless it had `--arch`.
 - [deploy-still-changes-a-processor](deploy-still-changes-a-processor.md): `deploy` gave all functions of a list the first one's processor, and took x86_64 if it could not ask.
 - [deploy_keeps_the_handler](deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
-- [deploy-names-another-key](deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
 - [detached-process-hangs-the-command](detached-process-hangs-the-command.md): The command waited for as long as a process lived that a step had detached.
 - [different-enums-unite-as-text](different-enums-unite-as-text.md): After a union or `coalesce` of two such enums, the greatest of low, mid, high and crit was mid.
 - [directory-with-an-old-disk-leaves-a-gap-in-the-log](directory-with-an-old-disk-leaves-a-gap-in-the-log.md): If a file system came back some rounds old under a running job, the job made a gap in its log and could never be resumed.
@@ -179,10 +180,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [faults-race-with-each-other](faults-race-with-each-other.md): Faults on one event were injected in any order, and the last events of a killed process could use up a fault, which then hit nobody.
 - [few-refused-calls-fail-a-test-by-chance](few-refused-calls-fail-a-test-by-chance.md): One case of `TestRefusalsSlowTheSenderNoMoreThanTheyMust` took 1.46 tries a call, where it allows 1.45.
 - [file-cut-short-just-before-success](file-cut-short-just-before-success.md): A job ended with status 0 though one of its files had been emptied between its last listing and `_SUCCESS`.
-- [file-that-came-and-went-is-counted](file-that-came-and-went-is-counted.md): A Python step that expands its declared glob itself counted a file that was there for only a part of the round, with status 0.
-- [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
 - [file-lost-just-before-success](file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
+- [file-that-came-and-went-is-counted](file-that-came-and-went-is-counted.md): A Python step that expands its declared glob itself counted a file that was there for only a part of the round, with status 0.
 - [file-that-the-store-cannot-return](file-that-the-store-cannot-return.md): A file that the store failed to return stopped the job until it was removed.
+- [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
 - [filled-or-united-ordered-category-is-refused](filled-or-united-ordered-category-is-refused.md): A query could not write `coalesce(band, 'adult')` or a union of pandas' ordered categories, though 08eb69c1 gave DuckDB's rows.
 - [filter-after-chained-withs-kills-workers](filter-after-chained-withs-kills-workers.md): A filter on a column that 20 WITH steps had recoded grew to hundreds of thousands of terms, and workers were killed for their memory.
 - [filter-makes-a-lookup-lose-its-order](filter-makes-a-lookup-lose-its-order.md): A filter could make a lookup shuffle, and lose a sorted table's order.
@@ -192,8 +193,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [finished-job-interrupted-again](finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
 - [finished-job-needs-its-scheduler](finished-job-needs-its-scheduler.md): When no node could be had, the command of a finished Python job under `--launcher` failed without saying that its output was there.
 - [finished-overwrite-destroys-a-restored-output](finished-overwrite-destroys-a-restored-output.md): A job that had finished with `--overwrite` replaced a restored output, without that flag.
-- [flipped-inventory-goes-unnoticed](flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
 - [first-log-entry-lost](first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
+- [flag-before-the-command-leaves-last-nights-report](flag-before-the-command-leaves-last-nights-report.md): `lockstep --overwrite join … --report run.json` and `lockstep jion …` exited with 2, and the report still said `succeeded`.
+- [flipped-inventory-goes-unnoticed](flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
 - [footer-of-a-file-without-etag-kills-workers](footer-of-a-file-without-etag-kills-workers.md): Each read of a file without an ETag fetched its whole footer again, outside the memory budget.
 - [forecast-with-notes-fails-max-cost](forecast-with-notes-fails-max-cost.md): A map or a struct in a forecast's notes failed `lockstep run`, since the command had begun to ask the program for its forecast.
 - [forgotten-report-name-spoils-the-program](forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
@@ -237,8 +239,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [held-table-is-forgotten-between-two-resumes](held-table-is-forgotten-between-two-resumes.md): A chain of joins that ran on 6 workers, then on 4 and then on 6 again panicked in its join step, and no resume got past that.
 - [held-up-overwrite-still-replaces-later-work](held-up-overwrite-still-replaces-later-work.md): An overwrite replaced an output that was moved into place after it was given, or that was finished while Python took in its tables.
 - [hellos-grow-with-the-ranks](hellos-grow-with-the-ranks.md): Every worker's hello carried a revocation for every rank that had been replaced in its life.
-- [hot_key_batch_over_limit](hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
 - [hot-key-first-is-refused](hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
+- [hot_key_batch_over_limit](hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
 - [hybrid-stalls-on-dropped-shortcuts](hybrid-stalls-on-dropped-shortcuts.md): `--topology hybrid` stalled for up to 40 s behind gateways that dropped a mapping after 2 s.
 - [iceberg-bounds-of-a-wide-decimal](iceberg-bounds-of-a-wide-decimal.md): A committed file's bounds for a decimal of over 18 digits could leave out its negative or its positive values, so filters skipped the file.
 - [iceberg-column-with-a-dot-breaks-filters](iceberg-column-with-a-dot-breaks-filters.md): After Lockstep's commit, pyiceberg raised for any filter on a column such as `locus.position`.
@@ -259,6 +261,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [invalid-line-overwrites-its-query](invalid-line-overwrites-its-query.md): `sql -f q.sql --report q.sql` was refused for `-f`, and its report replaced the query.
 - [invalid-line-still-overwrites-its-input](invalid-line-still-overwrites-its-input.md): A refused line overwrote a user's file that it named as `@list` or `-fFILE`, or that followed a `--report` with no value.
 - [io-error-on-a-list-is-a-refusal](io-error-on-a-list-is-a-refusal.md): `ESTALE` or `EIO` in reading an `@FILE` or an `--env-file` gave status 2, so a schedule dropped the night.
+- [io-error-on-a-module-makes-another-job](io-error-on-a-module-makes-another-job.md): One `ESTALE` while `lockstep run` collected a Python program's modules gave status 2, "helper.py was removed".
 - [job-and-its-copy-share-a-rendezvous](job-and-its-copy-share-a-rendezvous.md): A job and its copy can stall each other if both are resumed at once through one rendezvous.
 - [job-outlives-a-terminated-python](job-outlives-a-terminated-python.md): When a scheduler terminated a script, its job ran on unseen, and replaced the earlier output.
 - [job-takes-replies-from-its-copy](job-takes-replies-from-its-copy.md): A job and a copy of its location, resumed at once through one rendezvous, linked to each other's workers and committed each other's replies.
@@ -268,6 +271,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [json-column-is-escaped-like-a-blob](json-column-is-escaped-like-a-blob.md): Used as text, a JSON column had `\x22` for each quote, so `=` and `LIKE` found no row.
 - [json-in-a-union-with-a-column-of-text-is-text](json-in-a-union-with-a-column-of-text-is-text.md): After such a union, a cast to `BLOB` gives other values than in DuckDB, with status 0.
 - [json-in-a-union-with-a-literal-is-text](json-in-a-union-with-a-literal-is-text.md): A JSON column became `VARCHAR` in a `UNION ALL` with a literal that spells JSON, so later casts differed from DuckDB's.
+- [keys-fail-that-duckdb-skips](keys-fail-that-duckdb-skips.md): A key is computed although the join's other side has no rows.
 - [killed-doctor-blocks-its-location](killed-doctor-blocks-its-location.md): What a killed `doctor --scratch OUT` left behind refused every job in `OUT`, even with `--overwrite`.
 - [killed-host-leaves-a-router](killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
 - [killed-verify-blocks-location](killed-verify-blocks-location.md): What a killed `verify` left behind made the location refuse every command.
@@ -281,6 +285,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [large-checkpoint-on-a-slow-link](large-checkpoint-on-a-slow-link.md): A checkpoint that needed more than 10 s to send was sent again and again, and never arrived.
 - [large-dictionary-kills-small-workers](large-dictionary-kills-small-workers.md): A dictionary page of tens of megabytes killed small workers, and now and then still does.
 - [large-footer-kills-workers](large-footer-kills-workers.md): Workers were killed for their memory while they decoded a large footer.
+- [large-pieces-stall-at-every-page](large-pieces-stall-at-every-page.md): After a rank had left, each page of a heavy key could cost 3 s.
 - [largest-numbers-overflow](largest-numbers-overflow.md): The largest values of `--rounds`, `--lifetime` and `--nat-timeout` crashed or refused a job.
 - [last-round-of-a-sort-is-never-made-smaller](last-round-of-a-sort-is-never-made-smaller.md): The round that writes a sort's rows was never made small enough for its workers' lives.
 - [lasting-loss-replaces-every-worker](lasting-loss-replaces-every-worker.md): When all links lost a fifth of their packets for good, the workers were replaced one after another.
@@ -321,6 +326,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [loaded_state_shares_memory](loaded_state_shares_memory.md): Changing what one Load returned changed what another would.
 - [localstack-empties-a-committed-file](localstack-empties-a-committed-file.md): On LocalStack a completion that stalled for over 10 s emptied its file after the job had ended with status 0.
 - [log-gone-claim-kept](log-gone-claim-kept.md): A job whose log had been deleted ran again under its old id, and swapped the files under its old `_SUCCESS`.
+- [long-computed-strings-kill-small-workers](long-computed-strings-kill-small-workers.md): The values between an expression's steps are not counted.
 - [long-in-list-kills-small-workers](long-in-list-kills-small-workers.md): A very long `IN` list killed small workers.
 - [long-list-kills-workers](long-list-kills-workers.md): Workers were killed for their memory while they decoded one very long list.
 - [long-list-on-a-collated-column-kills-small-workers](long-list-on-a-collated-column-kills-small-workers.md): An `IN` list of 110,000 strings killed workers of 128 MiB if its column had Spark's `UTF8_LCASE` collation.
@@ -328,11 +334,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [long-log-outlasts-the-workers](long-log-outlasts-the-workers.md): A takeover could need longer to read the log than the workers wait for a coordinator.
 - [long-round-of-one-rank-is-not-planned-again](long-round-of-one-rank-is-not-planned-again.md): With cold starts and no fault, a round that exchanged nothing and was too long for one rank ran until its timeout, where 08eb69c1 planned it again.
 - [long-sort-keys-that-begin-alike](long-sort-keys-that-begin-alike.md): A sort cannot divide keys of many kilobytes that differ only at their end.
-- [long-computed-strings-kill-small-workers](long-computed-strings-kill-small-workers.md): The values between an expression's steps are not counted.
-- [keys-fail-that-duckdb-skips](keys-fail-that-duckdb-skips.md): A key is computed although the join's other side has no rows.
-- [large-pieces-stall-at-every-page](large-pieces-stall-at-every-page.md): After a rank had left, each page of a heavy key could cost 3 s.
-- [long_round_times_out](long_round_times_out.md): A round that was too long for any worker timed out instead of being planned again.
 - [long-welcome-is-taken-for-a-freeze](long-welcome-is-taken-for-a-freeze.md): A worker that needed more than 3 s to read its Welcome was replaced as frozen.
+- [long_round_times_out](long_round_times_out.md): A round that was too long for any worker timed out instead of being planned again.
 - [look-and-removal-share-one-silence](look-and-removal-share-one-silence.md): `_SUCCESS` could not be removed from a store whose replies each took 20 s.
 - [lossy-broadcast-replaces-healthy-workers](lossy-broadcast-replaces-healthy-workers.md): The rule for links that deliver next to nothing replaced healthy workers, in a broadcast and in a job of two.
 - [lossy-worker-found-too-late](lossy-worker-found-too-late.md): A worker on a lossy link was sometimes found only just before its job ended.
@@ -410,13 +413,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [op-bound-to-a-dict-or-an-object-fails-a-right-program](op-bound-to-a-dict-or-an-object-fails-a-right-program.md): The check for ops in different orders failed right programs, and crashed on two kinds of settings object.
 - [op-of-an-object-with-own-state-is-refused](op-of-an-object-with-own-state-is-refused.md): A right Python program failed if it reduced with a method of an object, and an attribute that the method never used went round the ranks.
 - [opposite_directions](opposite_directions.md): Ranks that disagreed on who sends and who receives waited until the round timed out.
+- [ops-in-other-orders-pass-behind-super-or-a-decorator](ops-in-other-orders-pass-behind-super-or-a-decorator.md): Ranks that reduced with two objects' methods in different orders got wrong values if the method had a decorator or called `super()`.
 - [ops-of-slots-or-a-dict-mix-their-values](ops-of-slots-or-a-dict-mix-their-values.md): Ranks that reduced with two objects' methods in different orders got wrong values if the setting was in a slot, a tuple's field or a dict, or the method was wrapped by `functools`.
 - [orders-of-two-writers-unite-as-text](orders-of-two-writers-unite-as-text.md): A Polars enum and another writer's categories of the same order lost it in a union or `coalesce`.
 - [orders-that-staging-and-partitions-still-lose](orders-that-staging-and-partitions-still-lose.md): `max` went by the wrong order for a DuckDB relation's `BIGNUM`, for an enum that two jobs in a row partitioned by, and for the first of two `ENUM` columns with one name.
 - [origin-of-an-imported-source-is-misjudged](origin-of-an-imported-source-is-misjudged.md): An overwrite from a table's imported source could drop another writer's row, and a nightly overwrite from that source and a new file failed.
 - [other-exchange-is-taken-for-a-long-round](other-exchange-is-taken-for-a-long-round.md): A Go job that 08eb69c1 resumed with `--exchange store` failed, because its `Replan` was called for a reason that it could not tell.
 - [other-outages-are-still-a-round-that-is-too-long](other-outages-are-still-a-round-that-is-too-long.md): A job fails after four lifetimes, long before its timeout, if its workers cannot reach the store or one rank's keep dying.
-- [ops-in-other-orders-pass-behind-super-or-a-decorator](ops-in-other-orders-pass-behind-super-or-a-decorator.md): Ranks that reduced with two objects' methods in different orders got wrong values if the method had a decorator or called `super()`.
 - [out-not-utf8](out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
 - [outage-is-taken-for-a-round-that-is-too-long](outage-is-taken-for-a-round-that-is-too-long.md): If the rendezvous or all routes were out for four of the workers' lives, the job failed and asked for a longer lifetime, long before its round timeout.
 - [outage-says-that-a-delta-table-is-none](outage-says-that-a-delta-table-is-none.md): A short outage of S3 made a call with a Delta table's URL raise `Refused`, so that a scheduler did not try again.
@@ -502,9 +505,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [python-takes-arguments-apart](python-takes-arguments-apart.md): From Python, a program's arguments were changed if they were bytes or a mapping.
 - [python-verify-passes-without-a-status](python-verify-passes-without-a-status.md): From Python, `verify` passed a wrong output in a process that ignores SIGCHLD.
 - [python-version-is-not-checked](python-version-is-not-checked.md): `lockstep deploy` packed a function for any `--python-version`.
+- [queue-is-not-found](queue-is-not-found.md): A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`.
 - [queued-data-starves-the-control-connection](queued-data-starves-the-control-connection.md): On links of 350 kbit/s or less, healthy workers were replaced as "stopped answering", and some still are as "cut off".
 - [quota-asked-of-one-host](quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
-- [queue-is-not-found](queue-is-not-found.md): A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`.
 - [ranks-own-value-hides-mixed-ops](ranks-own-value-hides-mixed-ops.md): Ranks that used two ops in different orders got wrong values with status 0, if the op also named `r.rank` or a dict that held a value of the rank's own.
 - [ranks-that-had-workers-are-said-to-have-had-none](ranks-that-had-workers-are-said-to-have-had-none.md): A job that gave up on its first workers counted ranks that had had one among those that had not.
 - [ratio-of-durations-passes-into-a-table](ratio-of-durations-passes-into-a-table.md): `ms / s` was refused for a directory, and committed to a Delta or Iceberg table as 1,000 times the true ratio.
@@ -575,8 +578,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rollback-at-a-write-leaves-a-gap-in-the-log](rollback-at-a-write-leaves-a-gap-in-the-log.md): A store that went back to an earlier state between a coordinator's check of the log and its next write got the next command refused.
 - [rollback-missing-from-the-events](rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
-- [rounds_shrink_for_ever](rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
 - [rounds-that-are-mostly-loading](rounds-that-are-mostly-loading.md): Rounds that were nearly all loading grew by only 18% each, and each cost another load.
+- [rounds_shrink_for_ever](rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
 - [row-group-numbers-wrap](row-group-numbers-wrap.md): An output file could have more row groups than its footer can number.
 - [row-over-a-message](row-over-a-message.md): A row that no message or page could hold was tried again by one worker after another.
 - [rows-only-calls-another-decimal-storage-wrong](rows-only-calls-another-decimal-storage-wrong.md): `verify --rows-only` called a right output wrong for the way it stored a decimal.
@@ -703,10 +706,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [table-with-only-nulls-in-a-list-is-refused](table-with-only-nulls-in-a-list-is-refused.md): A pyarrow table was refused if a list's elements, or a member of them, had Arrow's null type.
 - [tables-copied-to-each-node-are-called-changed](tables-copied-to-each-node-are-called-changed.md): A job whose nodes each had a copy of its tables failed, saying falsely that they had changed.
 - [tables-from-a-lazy-mapping-are-mixed-up](tables-from-a-lazy-mapping-are-mixed-up.md): With a mapping that loads each table when it is asked, such as a shelve, a query summed an earlier month's rows under a later month's name.
+- [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
 - [takeover-charges-old-time-to-the-round](takeover-charges-old-time-to-the-round.md): A new coordinator could fail a healthy job at once, saying that its round had timed out.
 - [takeover-puts-the-timeout-off](takeover-puts-the-timeout-off.md): A new coordinator forgot how long the last had waited, so a stuck job ran on well past its `--round-timeout`.
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
-- [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
 - [telling-a-shuffles-keys-kills-workers](telling-a-shuffles-keys-kills-workers.md): A short outage of one worker got all workers of a shuffled right join killed for their memory, and so did each resume.
 - [telling-is-never-made-smaller](telling-is-never-made-smaller.md): A round that sent keys again for lost match flags had all of them, however long that took, and they grew while any bucket lacked some.
 - [test-loses-its-port](test-loses-its-port.md): A test failed now and then because another process took the port that it had chosen.
@@ -783,7 +786,6 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [wrapper-that-counts-cores-is-never-resumed](wrapper-that-counts-cores-is-never-resumed.md): An unchanged Python job was refused if its `LOCKSTEP_PYTHON` script made a variable from `nproc` or `$PWD`.
 - [wrapper-without-input-loses-the-args](wrapper-without-input-loses-the-args.md): A Go program behind a wrapper that passes on no standard input ran with empty arguments and no `Check`, and committed with status 0.
 - [write-from-a-late-thread-is-lost](write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
-- [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
 - [write-needs-four-times-the-table](write-needs-four-times-the-table.md): A Python step that wrote or sent a table of half of `r.memory` got its worker killed for its memory.
 - [yield-loses-answered-calls](yield-loses-answered-calls.md): A Go program with `Serve` could lose or double work, with status 0, if its job gave its places in the quota back in the middle of a round.
 - [zone-of-a-launcher-or-wrapper-gets-the-old-answer](zone-of-a-launcher-or-wrapper-gets-the-old-answer.md): A Python job was reported as finished after `TZ`, or a variable that a step's command reads, was changed in its launcher or added to the script that starts Python.

@@ -160,7 +160,7 @@ func eachFile(ctx context.Context, places []string, atOnce int, visit func(place
 			root, name := filepath.Split(place)
 			files := []string{name}
 			if info, err := os.Stat(place); err == nil && info.IsDir() {
-				if files = Files(Dir(root), name); !IsPackage(root, name) { // A mere folder may hold anything.
+				if files = Files(Dir(root), name); !IsPackage(Dir(root), name) { // A mere folder may hold anything.
 					files = slices.DeleteFunc(files, func(file string) bool { return !IsCode(file) })
 				}
 			}

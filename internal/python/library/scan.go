@@ -4,7 +4,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -81,8 +80,8 @@ func Words(text string) (words []string) {
 }
 
 // IsPackage reports whether a directory has a package with an __init__.py.
-func IsPackage(root, name string) bool {
-	_, err := os.Stat(filepath.Join(root, name, "__init__.py"))
+func IsPackage(directory fs.FS, name string) bool {
+	_, err := fs.Stat(directory, name+"/__init__.py")
 	return err == nil
 }
 
@@ -104,7 +103,7 @@ func Files(directory fs.FS, name string) (files []string) {
 	if name == "" {
 		return nil
 	}
-	if _, err := fs.Stat(directory, name+"/__init__.py"); err != nil {
+	if !IsPackage(directory, name) {
 		for _, ending := range []string{".py", ".so", ".*.so"} {
 			found, _ := fs.Glob(directory, name+ending) // A name that is no pattern is no module.
 			files = append(files, found...)
