@@ -113,6 +113,7 @@ type Machine struct {
 	spares        []holder
 	spareLaunches int
 	sparesDue     time.Duration // when all that were launched should have come
+	sparePause    time.Duration // under a scheduler, it doubles with each refill until a spare comes
 	// waiting are the new workers whose ranks are not free yet.
 	waiting []waitingHello
 	// appending is set while an entry is being written, and queued is a Save or a Redo that must follow it.

@@ -42,7 +42,7 @@ func (m *Machine) keepSpare(worker holder) bool {
 	if len(m.spares) == m.config.Spares {
 		return false
 	}
-	m.spares = append(m.spares, worker)
+	m.spares, m.sparePause = append(m.spares, worker), 0
 	m.sendTo(&m.spares[len(m.spares)-1], control.Down{Wait: true})
 	return true
 }
@@ -117,6 +117,10 @@ func (m *Machine) refillSpares(atQuota bool) {
 	if m.sparesDue = m.now + longestGrace; !atQuota && m.lacksOnlySpares() {
 		for range m.config.Spares - len(m.spares) {
 			m.launchSpare()
+		}
+		if m.config.Platform.Scheduled { // The earlier ones may still be in its queue.
+			m.sparePause = 2 * max(m.sparePause, longestGrace)
+			m.sparesDue = m.now + m.sparePause
 		}
 	}
 }

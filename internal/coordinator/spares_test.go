@@ -178,3 +178,13 @@ func TestSparesAreDismissedAtTheCommitAndLaunchedAgainForARollback(t *testing.T)
 	s.FileLost(&control.Failure{Lost: "lost"})
 	s.expect("redo, evicted 0, launched 0, evicted 1, launched 1, launched -1")
 }
+
+func TestAFullSchedulerIsGivenOnlyAFewSpares(t *testing.T) {
+	s := launchHarness(t, 1, 1)
+	s.config.Lifetime, s.config.Platform.Scheduled = time.Hour, true
+	s.show(1, firstHolder(0))
+	s.Actions = nil
+	if launches, reason := s.wait(15*time.Minute, false, nil); launches < 2 || launches > 6 || reason != "" {
+		t.Errorf("%d launches, ended for %q", launches, reason)
+	}
+}
