@@ -292,6 +292,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [late-delete-removes-the-next-success-on-minio](late-delete-removes-the-next-success-on-minio.md): On MinIO and LocalStack, a delayed removal of an old `_SUCCESS` can remove a later job's.
 - [late-first-claim-refuses-the-next-job](late-first-claim-refuses-the-next-job.md): A delayed copy of a location's first claim could get the next job refused.
 - [late-process-leaves-working-files](late-process-leaves-working-files.md): A process that wakes after its job has ended can leave a checkpoint or an upload behind.
+- [late-result-while-plan-runs-is-dropped](late-result-while-plan-runs-is-dropped.md): If a goroutine that had outlived its step wrote a file while `Plan` ran, its worker was replaced and the job succeeded without the file.
 - [late-rows-pass-the-filter-kill-workers](late-rows-pass-the-filter-kill-workers.md): Workers were killed for their memory if the smaller table was much larger than estimated.
 - [late-unlink-removes-the-next-success](late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
 - [lateness-swallows-a-write-error](lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
@@ -637,6 +638,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [sorted-categories-of-two-files-are-refused](sorted-categories-of-two-files-are-refused.md): `max(grade)` was refused if one file had the categories A < B and another B < C.
 - [sorted-partitioned-query-fails-for-its-files](sorted-partitioned-query-fails-for-its-files.md): A sorted query with thousands of partition values failed for too many small files.
 - [source-not-found-after-a-plain-build](source-not-found-after-a-plain-build.md): A Go program was refused by a function that had been deployed from its very source.
+- [spares-fill-a-schedulers-queue](spares-fill-a-schedulers-queue.md): Under a launcher with no room for the spares, they were queued again at a steady pace for as long as the job ran.
 - [spark-cannot-read-an-iceberg-commit](spark-cannot-read-an-iceberg-commit.md): Spark with Iceberg 1.9 failed on any query of a column that Lockstep had committed in delta encoding.
 - [spark-schema-loses-types](spark-schema-loses-types.md): Beside an interval or a variant, Spark read a geometry as binary and a time as a number.
 - [spark-skips-a-copying-partition](spark-skips-a-copying-partition.md): Spark skipped a partition whose value ends in `._COPYING_`.

@@ -23,6 +23,7 @@ The kernel's name was kept because the command, Go programs, a Python program's 
 
 - Following the path's links changes what a table is: a glob takes columns from `name=value` folders, and a link may lead elsewhere on each node. A wildcard has no one target.
 - Taking `PWD` if the directory has any link that leads out lets an unrelated new link rename every job.
+- A command could take on the logged arguments if their paths lead to the same files as its own. That fails once the old release is pruned, and cannot serve a program, whose arguments are opaque.
 - A job could record the `PWD` that it began with, and a later command in that directory could take it on. That should serve every column, and is the next thing to try. It changes the claim's format, and the location must be read before the arguments are made. Go programs and the Python package make theirs first.
 
 **Test.** `test/known/testdata/new-release-behind-current-makes-another-job.py` is expected to fail.

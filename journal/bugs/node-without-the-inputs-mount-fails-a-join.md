@@ -6,6 +6,8 @@ If the tables have another mount than the output, one worker on a node without i
 
 **Cause.** A worker [looks only for the output's folder](node-without-the-mount-calls-an-input-changed.md). Nobody compares its word with what the coordinator sees.
 
-**Open.** Nothing has been tried. The failure could name the file, and the coordinator replace that worker if it finds the file itself.
+**A try that failed.** A local file that is not found was made an ordinary error of the step, so that its worker is replaced. The script then passed. But a node that got every replacement still failed the join, and a file that was really removed no longer failed it at once, as `TestAnInputThatGoesBadFailsTheJobAtOnce` requires.
+
+**Open.** The failure could name the file, and the coordinator replace that worker if it finds the file itself.
 
 **Test.** [Its script](../../test/known/testdata/slow/node-without-the-inputs-mount-fails-a-join.py) is expected to fail.
