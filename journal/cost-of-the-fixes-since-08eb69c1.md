@@ -11,6 +11,7 @@ The figures are the job's seconds: the median, and the range.
 | `flat` | 4 | bde2be45 | 11.0 (10.5 to 12.0) | 11.8 (10.9 to 12.2) | 0.93 |
 | `flat` | 5 | b61f0a93 | 11.1 (10.6 to 12.3) | 10.7 (10.4 to 11.4) | 1.04 |
 | `flat` | 5 | fa84e9bd | 10.9 (10.8 to 11.8) | 10.9 (10.5 to 11.6) | 1.00 |
+| `flat` | 3 | c9323997 | 11.5 (11.2 to 12.0) | 11.1 (11.1 to 11.3) | 1.04 |
 | `burst` | 3 | 2cea29f7 | 9.2 (8.6 to 9.3) | 9.3 (8.6 to 9.8) | 0.99 |
 | `2GiB` | 3 | 2cea29f7 | 11.8 (11.6 to 12.7) | 11.2 (11.0 to 12.6) | 1.06 |
 | `recheck` | 1 | 2cea29f7 | 14.1 | 12.5 | 1.13 |

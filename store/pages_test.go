@@ -41,3 +41,16 @@ func TestEmptyPagesAreFollowedOnlyForAsLongAsTheCallerHasPatience(t *testing.T) 
 		}
 	}
 }
+
+func TestAnEmptyPageDoesNotHideWhenAKeyWasWritten(t *testing.T) {
+	scripted(t, func(r *http.Request) (*http.Response, error) {
+		if !r.URL.Query().Has("continuation-token") {
+			return replyOf(200, "<Page><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken></Page>")
+		}
+		return replyOf(200, "<Page><IsTruncated>false</IsTruncated><Contents><Key>"+r.URL.Query().Get("prefix")+"</Key><LastModified>2020-01-01T00:00:00Z</LastModified></Contents></Page>")
+	}, func(t *testing.T, b *bucket) {
+		if from, _, err := WrittenBetween(t.Context(), b, "claim"); err != nil || from.Year() != 2020 {
+			t.Errorf("it was written at %s: %v", from, err)
+		}
+	})
+}

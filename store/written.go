@@ -36,9 +36,8 @@ func WrittenBetween(ctx context.Context, s Store, key string) (from, to time.Tim
 		}
 	case *bucket:
 		// Unlike a HEAD, a listing is answered for an object that is damaged.
-		in := s3.ListObjectsV2Input{Bucket: &s.name, Prefix: s.object(key), MaxKeys: new(int32(1))}
-		page, err := requestPage(ctx, s, key, s.listPage, in, func(page *s3.ListObjectsV2Output) bool { return page.IsTruncated != nil })
-		if err == nil && lastKey(page) != *in.Prefix {
+		page, err := s.firstEntry(ctx, key)
+		if err == nil && lastKey(page) != *s.object(key) {
 			err = fmt.Errorf("%s: %w", s.URL(key), ErrNotFound)
 		}
 		if err != nil {
@@ -49,6 +48,22 @@ func WrittenBetween(ctx context.Context, s Store, key string) (from, to time.Tim
 		return from, to, errors.ErrUnsupported
 	}
 	return from, from.Add(time.Second), nil
+}
+
+// firstEntry returns the page with the first key that begins with prefix, or else the last page.
+func (b *bucket) firstEntry(ctx context.Context, prefix string) (*s3.ListObjectsV2Output, error) {
+	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.object(prefix), MaxKeys: new(int32(1))}
+	var empty drought
+	for {
+		page, err := requestPage(ctx, b, prefix, b.listPage, in, func(page *s3.ListObjectsV2Output) bool { return page.IsTruncated != nil })
+		if err != nil || len(page.Contents) > 0 || !*page.IsTruncated || aws.ToString(page.NextContinuationToken) == "" {
+			return page, err
+		}
+		if err := empty.note(ctx, b, prefix, 0); err != nil {
+			return nil, err
+		}
+		in.ContinuationToken = page.NextContinuationToken
+	}
 }
 
 // MovedAt returns when a directory was renamed or given other attributes, if its entries have not changed since. Otherwise, and in a bucket, it is zero.
