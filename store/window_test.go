@@ -73,19 +73,24 @@ func TestRefusalsSlowTheSenderNoMoreThanTheyMust(t *testing.T) {
 	}
 }
 
-// So few calls do not even out their random pauses, and one run in thousands passes a limit. So nine in ten must keep them.
+// So few calls do not even out their random pauses: they take 1.37 tries each on average, and over 1.45 in one run of 1,700.
 func TestRefusalsSlowAFewCallsNoMoreThanTheyMust(t *testing.T) {
-	over := 0
-	for range 20 {
+	const runs = 20
+	over, mean := 0, 0.0
+	for range runs {
 		onFakeClock(t, 512, func(t caller) {
 			start := time.Now()
-			if tries := t.load(112, 1, eachSecond(88)); time.Since(start) > seconds(1.4) || tries > 1.45 {
+			tries := t.load(112, 1, eachSecond(88))
+			if took := time.Since(start); took > seconds(1.4) {
+				t.Errorf("they took %s", took)
+			}
+			if mean += tries / runs; tries > 1.45 {
 				over++
 			}
 		})
 	}
-	if over > 2 {
-		t.Errorf("%d runs of 20 took too long, or too many tries", over)
+	if over > 1 || mean > 1.41 {
+		t.Errorf("they took %.2f tries each, and over 1.45 in %d runs of %d", mean, over, runs)
 	}
 }
 

@@ -1,9 +1,14 @@
 """A table's own files, or an older object for it, give its rows whole or not at all."""
 
+from pathlib import Path
+
 import pyarrow as pa
 import pyarrow.dataset
+import pyarrow.parquet as pq
 import pytest
 from lakes import Delta, Iceberg
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
 from pyiceberg.types import LongType
 
 import lockstep
@@ -58,6 +63,30 @@ def test_new_rows_do_not_hide_that_the_old_have_lost_their_partition():
     tables = {"old": lake.files(), "new": ROWS[1:]}
     lockstep.sql("SELECT * FROM old UNION ALL SELECT * FROM new", tables=tables, out=lake.load(), mode="overwrite", **SMALL)
     assert sorted(lake.read().to_pylist(), key=str) == ROWS.to_pylist()
+
+
+@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
+def test_imported_files_that_lack_their_partition_column_do_not_replace_their_iceberg_table(mode):
+    lake, path = Iceberg(), Path("hive.parquet").absolute()
+    pq.write_table(ROWS[:1].drop_columns("site"), path)
+    table = lake.create(ROWS.schema, ["site"])
+    file = DataFile.from_args(
+        content=DataFileContent.DATA,
+        file_path=str(path),
+        file_format=FileFormat.PARQUET,
+        partition=Record("Rome"),
+        record_count=1,
+        file_size_in_bytes=path.stat().st_size,
+    )
+    file.spec_id = table.spec().spec_id
+    with table.transaction() as change:
+        change.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
+        with change.update_snapshot().fast_append() as append:
+            append.append_data_file(file)
+    with pytest.raises(lockstep.Failed, match="without its partition column 'site'"):
+        copy(pyarrow.dataset.dataset(lake.files()), lake.load(), mode=mode)
+    copy(lake.load(), lake.load(), mode=mode)
+    assert lake.read().to_pylist() == ROWS[:1].to_pylist()
 
 
 @pytest.mark.parametrize("name", ["score", "s.score"])

@@ -72,13 +72,6 @@ const (
 	duckRefuses = "refused by DuckDB only"
 )
 
-// forgetful matches the queries in which DuckDB may call a name ambiguous that has one meaning. A semi or anti join with another
-// join on its right makes it forget a USING on its left, and in HAVING it looks for a column even if it would then take the alias.
-var (
-	forgetsUsing = regexp.MustCompile(`(?s)USING.*(SEMI|ANTI) JOIN \(.*USING`)
-	forgetful    = regexp.MustCompile(forgetsUsing.String() + "|HAVING")
-)
-
 var (
 	dataError   = regexp.MustCompile(`(Out of Range|Conversion) Error|Division by zero`)
 	badConstant = regexp.MustCompile(`cannot be cast to|overflow:|division by zero`)
@@ -87,6 +80,9 @@ var (
 // compare returns the outcome and any refusal. For a difference it returns only an error.
 func (j judge) compare(q queries.Query) (string, error) {
 	bound, refusal := j.bind(q.Text)
+	if refusal == nil {
+		q = j.withUsingKept(q)
+	}
 	names, types, err := queries.Describe(j.db, q.Text)
 	switch {
 	case refusal != nil && err != nil:
@@ -95,8 +91,8 @@ func (j judge) compare(q queries.Query) (string, error) {
 		return failsAtOnce, refusal
 	case refusal != nil:
 		return weRefuse, refusal
-	case err != nil && strings.Contains(err.Error(), "Ambiguous") && forgetful.MatchString(q.Text):
-		return duckRefuses, nil
+	case err != nil && strings.Contains(err.Error(), "Ambiguous") && strings.Contains(q.Text, "HAVING"):
+		return duckRefuses, nil // There it looks for a column even if it would then take the alias.
 	case err != nil && strings.Contains(err.Error(), "duplicate alias") && strings.Contains(q.Text, "FULL"):
 		return duckRefuses, nil // It finds the columns of a full join's USING by their tables' names.
 	case err != nil && dataError.MatchString(err.Error()):

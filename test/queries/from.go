@@ -11,6 +11,7 @@ type from struct {
 	tables     []table // by their aliases
 	star       []column
 	equalities []string // which its commas need in the WHERE
+	withOn     string   // the text with an ON in place of its USING, if it joins just two tables
 }
 
 func (g *Generator) from(depth int) from {
@@ -21,7 +22,7 @@ func (g *Generator) from(depth int) from {
 		if g.oneIn(2) {
 			f, other = other, f
 		}
-		f = from{f.text + ", " + other.text, slices.Concat(f.tables, other.tables), slices.Concat(f.star, other.star), equalities}
+		f = from{text: f.text + ", " + other.text, tables: slices.Concat(f.tables, other.tables), star: slices.Concat(f.star, other.star), equalities: equalities}
 	}
 	return f
 }
@@ -59,15 +60,29 @@ func (g *Generator) join(left, right from) from {
 			using = append(using, c.name)
 		}
 	}
-	f := from{text: left.text + " " + kind + "JOIN " + right.text, tables: left.tables, star: left.star}
+	joined := left.text + " " + kind + "JOIN " + right.text
+	f := from{text: joined, tables: left.tables, star: left.star}
 	if l, r := left.qualified(), right.qualified(); using != nil {
 		f.text += " USING (" + g.anyCase(strings.Join(using, ", ")) + ")"
+		if len(left.tables)+len(right.tables) == 2 {
+			var equal []string
+			for _, name := range using {
+				equal = append(equal, left.tables[0].name+"."+name+" = "+right.tables[0].name+"."+name)
+			}
+			f.withOn = joined + " ON " + strings.Join(equal, " AND ")
+		}
 	} else {
 		f.text += " ON " + g.equality(l, r) + pick(g, "", "", "", " AND "+g.equality(l, r), " AND "+g.condition(slices.Concat(l, r)), " AND "+g.condition(pick(g, l, r)))
 	}
 	if kind != "SEMI " && kind != "ANTI " {
 		f.tables = slices.Concat(left.tables, right.tables)
 		f.star = slices.Concat(left.star, slices.DeleteFunc(slices.Clone(right.star), func(c column) bool { return slices.Contains(using, c.name) }))
+	} else if right.withOn != "" {
+		other := right.withOn
+		if using != nil { // That needs the merged columns, and no table's name.
+			other = "SELECT * FROM " + right.text
+		}
+		g.respellings = append(g.respellings, [2]string{f.text, left.text + " " + kind + "JOIN (" + other + ")" + f.text[len(joined):]})
 	}
 	return f
 }

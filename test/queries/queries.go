@@ -1,6 +1,7 @@
 package queries
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,9 @@ import (
 // A Query is one that a Generator drew.
 type Query struct {
 	Text string
+	// UsingKept means the same as Text, or is empty. A USING on the right of a semi or anti join makes DuckDB forget one
+	// on the left, so this has an ON there, or a subquery around it.
+	UsingKept string
 	// Ordered says that its rows have only one right order.
 	Ordered bool
 	// Careless says that its names were drawn so that they clash, as those of aliases, columns and tables. So it may be
@@ -21,7 +25,7 @@ const deepest = 2
 
 // Query draws the next one.
 func (g *Generator) Query() Query {
-	g.tables, g.careless, g.names = slices.Clone(g.stored), g.oneIn(3), 0
+	g.tables, g.careless, g.names, g.respellings = slices.Clone(g.stored), g.oneIn(3), 0, nil
 	var with []string
 	for len(with) < 2 && g.oneIn(5) {
 		t, body := table{name: g.newName("w")}, g.query(1-len(with), nil)
@@ -36,7 +40,11 @@ func (g *Generator) Query() Query {
 	if with != nil {
 		r.text = "WITH " + strings.Join(with, ", ") + "\n" + r.text
 	}
-	return Query{r.text, r.ordered, g.careless}
+	q := Query{Text: r.text, Ordered: r.ordered, Careless: g.careless}
+	for _, pair := range slices.Backward(g.respellings) { // A join is drawn after those inside it.
+		q.UsingKept = strings.ReplaceAll(cmp.Or(q.UsingKept, q.Text), pair[0], pair[1])
+	}
+	return q
 }
 
 // A result is a query and its columns, of which one is an integer with a name. Others may have no name to go by.

@@ -55,7 +55,7 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 		err = fmt.Errorf("a step began again: %v", mismatches)
 	}
 	if err == nil {
-		outcome, err = same, j.checkOutput(j.withUsingKept(t, q), "FROM "+duck.Table(job.Out))
+		outcome, err = same, j.checkOutput(j.withUsingKept(q), "FROM "+duck.Table(job.Out))
 	}
 	switch {
 	case errors.Is(err, queries.ErrFails):
@@ -74,18 +74,13 @@ func (j judge) run(t *testing.T, q queries.Query, options locksteptest.Options, 
 	return outcome
 }
 
-// withUsingKept spells a query out if DuckDB forgets a USING in it, so that its * has that column twice.
-func (j judge) withUsingKept(t *testing.T, q queries.Query) queries.Query {
-	if !forgetsUsing.MatchString(q.Text) {
+// withUsingKept returns the query in a spelling in which DuckDB forgets no USING, unless clashing names spoil that.
+func (j judge) withUsingKept(q queries.Query) queries.Query {
+	if q.UsingKept == "" {
 		return q
 	}
-	bound, err := j.bind(q.Text)
-	must(t, err)
-	if names, _, _ := queries.Describe(j.db, q.Text); len(names) > len(bound.Names) {
-		for i, name := range bound.Names {
-			names[i] = `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
-		}
-		q.Text = "FROM (" + sqlOf(bound.Root) + ") _(" + commas(names[:len(bound.Names)]) + ")"
+	if _, _, err := queries.Describe(j.db, q.UsingKept); err == nil {
+		q.Text = q.UsingKept
 	}
 	return q
 }

@@ -68,6 +68,8 @@ type Generator struct {
 	careless bool
 	used     int // how many columns have been put in expressions
 	names    int // how many have been made up
+	// respellings has the joins that differ in Query.UsingKept, each with its text there.
+	respellings [][2]string
 }
 
 // New draws tables of at most fewRows, in which values repeat.

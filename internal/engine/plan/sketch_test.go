@@ -30,3 +30,16 @@ func TestASketchIgnoresOrderAndRepeatsButNotTheLossOfOneKeyInTwenty(t *testing.T
 		t.Errorf("%d of 500 losses were missed", missed)
 	}
 }
+
+// See journal/checks-of-contents.md. Only the sketch could show a match flag that goes wrong in its owner's memory.
+func TestGapASketchMissesTheLossOfOneKeyInAMillion(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	var most Sketch
+	for range 1_000_000 {
+		most.Add(r.Uint64())
+	}
+	all := slices.Clone(most)
+	if all.Add(r.Uint64()); !slices.Equal(all, most) {
+		t.Error("this gap has closed, so change the known issues")
+	}
+}

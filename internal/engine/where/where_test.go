@@ -53,6 +53,25 @@ func FuzzCompile(f *testing.F) {
 	})
 }
 
+func TestALongListIsPackedAndKeepsItsItems(t *testing.T) {
+	s := columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8})
+	b := columnar.NewBatch(s)
+	var even []string
+	var odd []int32
+	for n := int64(0); n < 10_000; n += 2 {
+		columnar.AppendValue(&b.Columns[0], n)
+		columnar.AppendValue(&b.Columns[0], n+1)
+		even, odd = append(even, fmt.Sprint(n)), append(odd, int32(n+1))
+	}
+	filter := must(Compile("n IN ("+strings.Join(even, ",")+")", s, nil))
+	if nodes := len(filter.root.predicate.condition.Args); nodes > 10 {
+		t.Errorf("it keeps %d nodes for %d items", nodes, len(even))
+	}
+	if got := filter.Reject(nil, b); !slices.Equal(got, odd) {
+		t.Errorf("it rejects %d rows, which are not the odd ones", len(got))
+	}
+}
+
 func TestAGeneratedFilterMayNestDeeply(t *testing.T) {
 	s := columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8})
 	b := columnar.NewBatch(s)
