@@ -36,7 +36,7 @@ None of these was built.
 
 ## What they miss
 
-- Keys are compared exactly on their way to an owner, and flags on their way through the store. But only the sketch sees a flag that goes wrong in an owner's memory, or saved flags that a plan leaves out. It finds one wrong flag in 20 about 99 times in 100, and hardly one in a million.
+- Keys are compared exactly on their way to an owner, and flags on their way through the store. But only the sketch sees a flag that goes wrong in an owner's memory, or saved flags that a plan leaves out. It finds one wrong flag in 20 about 99 times in 100, and hardly one in a million: `TestGapASketchMissesTheLossOfOneKeyInAMillion`.
 - Pieces are not compared through the store, or for a pass that was given smaller sizes. Keys still are.
 - A value other than a key that is changed in the same way by every maker, or after its piece has arrived.
 - A row that a filter, a broadcast, a grouping or a sort itself loses or doubles, in the same way whenever the morsel is made. In a lookup, one that is lost beside one that is doubled.

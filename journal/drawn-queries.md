@@ -49,7 +49,7 @@ On small tables each seed has now run to its end: about 19,800 jobs, in three ru
 
 | Query | Cause | Change |
 |---|---|---|
-| 458/10, 303/30 | DuckDB forgets a `USING`, so its `*` has that column twice | DuckDB then gets the bound tree, spelt out. For those queries the binder is not judged |
+| 458/10, 303/30 | DuckDB forgets a `USING`, so its `*` has that column twice | The generator gives DuckDB another spelling of the inner join |
 | 426/36 | The judge left out the operands in an aggregate's `FILTER` | It computes them, and those of an aggregate without one |
 | One of seed 472 | A name that two outer queries have was refused as ambiguous in the farther one | The binder looks in the nearer first, and gives the true reason |
 

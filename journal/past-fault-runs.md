@@ -280,7 +280,7 @@ On such a machine a rank that gets no processor for a second [leaves its rows](#
 `workers-killed-at-every-event-in-one-round-by-default` did so at load averages of over 100, [partly from a wrong estimate](bugs/unsent-bytes-make-a-rank-late.md), so the fault runs need the machine to themselves.
 
 A frozen worker keeps its place in the platform's concurrency quota. With none to spare, its replacement
-waits until it wakes or its lifetime ends, which can be 15 minutes: Lambda has no call that ends an invocation.
+waits until it wakes or its lifetime ends, which can be 15 minutes: Lambda has no call that ends an invocation (`TestGapAFrozenWorkerAtAFullQuotaStallsAJobThatNeedsEveryRank`).
 A join goes on without it. A job that needs every rank says what it waits for, and goes on by itself (`a-replacement-is-*-through-the-store`), or fails
 at `--round-timeout` and can be resumed. `--workers auto` and spares leave a place for the replacement.
 To keep one free always would refuse a program that asks for the whole quota, which runs today. A join through the store with lives of 45 s and one of its four workers frozen was exact after 50 s.

@@ -12,17 +12,25 @@ Each of these could be broken while the tests of its package passed.
 | `JobOf` takes files below a visible folder for the location's own | `TestAJobLeavesTheUploadsOfAJobBelowIt` had moved from `x/sub`, which is now refused, to `x/_sub`. It passed too | `TestAJobInAFolderBelowHasNoFilesInTheLocation` |
 | An interrupted command does not take its saved rounds from the store | The gap's replacement covered only the coordinator's half | `TestAnInterruptedCommandCountsTheSavesThatItHasNotHeardOf` |
 | The command never calls its standbys | A script of whole processes had given way to tests of two parts, and none of what joins them | `TestACommandCallsItsStandbys` |
+| A standby does not tell of its success | Only a deleted script reached `TellOfSuccess` | `TestAStandbyThatFinishesAJobTellsItsCommand`, on a clock that stands still during the notice |
+
+## Made strict again
+
+- **The sort whose one bucket outlasts a worker** runs with 150,000 rows again, beside the 12,000. They took 848 s and 224 rounds, and 855 s on another day. The limit is 1,200 s.
+  The old 600 s only bounded a script that was expected to fail, and we know of no build that finished in them.
+- **112 calls at 88 a second** must keep to 1.4 s in each of 20 runs. Of 20,000 runs none took over 1.24 s, but 12 took over 1.45 tries a call, since pauses are random.
+  So one run of 20 may, and the mean must stay within 1.41, where the median is 1.37.
+- **Drawn queries in which DuckDB forgets a `USING`** are no longer judged by our own binder. The generator spells the inner join in another way for DuckDB, and the binder's test has lost its excuse for them.
+  That test then ran on about 400 seeds, where CI has 8, and three queries failed. In 197/56 the new spelling was wrong, and is mended. 350/32 and 233/5 have no such join, and still fail.
+  Both pass with DuckDB's optimizer off.
 
 ## Weaker, and left
 
-- **A standby's process telling of its success** has no test: only the deleted script reached `TellOfSuccess`. That script holds. It depends on a notice of 2 s, so it would fail in CI by chance.
-- **The sort whose one bucket outlasts a worker** has 12,000 rows, and had 150,000. It still fails on 08eb69c1, and is exact in 76 s now. The 150,000 rows were run once, on a busy machine:
+- **The coordinator's budget of requests** is 111, and was 99. It records what a job takes, and rose in ce42e571, which gave each log entry and verdict a copy, since one lost object had cost a job its saved rounds.
+  The old figure would forbid that fix. The allowed growth is still 7%.
   exact and in order after 855 s, 229 rounds and 436 replacements. The old script allowed 600 s.
 - **`finished-ranks-replay-*`** lets ranks 4 to 7 leave their rows as late, in one round. The script holds their uploads then, so the old assertion was wrong. Other ranks, rounds and reasons still fail it.
-- **Drawn queries** in which DuckDB forgets a `USING` are compared with what our own binder makes of them. A mistake of the binder would excuse itself there.
-- **The coordinator's budget of requests** is 111, and was 99. The log's entries now have copies.
 - **A first roster that never fills** may take the round's 20 minutes to fail once one worker has come. It was one minute, or three after a takeover. The behaviour was changed on purpose.
-- **112 calls at 88 a second** must keep their limits in 18 runs of 20, not in a single run.
 - **The gap of `δ` beside `Δ`** became an ordinary test with no fix. It is still among the known issues.
 
 The only new skips are for tests that protect a file as root.
@@ -45,8 +53,14 @@ The only new skips are for tests that protect a file as root.
 | `checkNoOtherRelease` | `TestAnEarlierReleasesRoundsOutlastHarmToItsClaim` |
 | `isLitter` | `TestTheSealOfACoordinatorThatMayNotAbortAndDiesIsRemoved`, `TestABucketLosesTheCopyOfADirectorysStagedFile` |
 | The rule for file systems without births | `TestABackupIsToldFromARestoreWithoutBirths` |
+| The refusal of a wrapper that passes on no input | `TestAWrapperMustPassOnItsInputIfTheProgramNeedsThat` |
+| The narrower names of sessions and credentials | `TestANameThatOnlyResemblesASessionsOrACredentialsIsASetting` |
+| The search of pip's log and output | `TestAnOutageOfPipsIndexIsNoRefusal` |
+| The status after a guessed processor | `TestARefusalIsAFailureIfAnOutageMadeTheCommandGuessTheProcessor` |
+| Packing a filter's list | `TestALongListIsPackedAndKeepsItsItems` |
+| The look for partition columns in footers | `test_imported_files_that_lack_their_partition_column_do_not_replace_their_iceberg_table` |
 
-The other closed gaps and deleted scripts were only matched to their replacements by name. Eleven deleted scripts were run again, and all hold. None that needs root was run, and no fix in Python was undone.
+The other closed gaps and deleted scripts were only matched to their replacements by name. Eleven deleted scripts were run again, and all hold. None that needs root was run, and only one fix in Python was undone.
 
 ## The documents
 

@@ -126,6 +126,8 @@ At 147454b0, 4 and 3 million rows on 24 workers of 512 MiB took 22 s, against 36
 I had also suspected that leftover rounds mislead the pace, and saw no sign of it in the runs that finished. Handovers between rounds made hardly any second requests.
 
 Nothing was changed, and neither remedy has been tried. A rank could count as present while its dismissed worker leaves, but a frozen one would then hold the round up until it is evicted, so that needs the fault tests.
+
+`test/known/testdata/slow/lookup-with-little-cpu-and-short-lives-is-slow.py` compares lives of 5 s with long ones, on one build: 33 and 36 s against 12. It shows the symptom, and not that the cause is the review's.
 And `leavingLimits` prices a leftover round by the model alone, which may say half a second, though here it costs a cold start and a load at a tenth of a core. It could take the pace's `Slowdown` and `Loading`.
 
 ## Slower links do not make a lookup endless

@@ -69,4 +69,4 @@ Neither breaks a promise.
 
 We tried that in a copy of the simulator. A frozen worker was replaced, all who knew of it died, and the log lost its last entries, which had barred it. A real store would have to lose the copies of those too.
 The worker then got its rank back, at seed 102. With the checks of who holds a rank left out, 193 such losses in 2,400 seeds gave no wrong state, no wrong output and no job that did not end.
-Nothing is left that could tell of the replacement, so we see no fix.
+Nothing is left that could tell of the replacement, so we see no fix. `TestGapAReplacedWorkerGetsItsRankBackIfTheLogHasLostItsBar` shows it.

@@ -20,7 +20,7 @@ We expected a fault of the estimates, since no sample sees a key's bytes. There 
   "within 3 times" of a shuffle that was far faster.
 
 We did not try to predict such a key from the gap between the mean and the median row. Any table of uneven lengths has that gap, and would lose its order.
-So a sorted table with such a key still loses the order of the shares that ask for it, and the summary says so.
+So a sorted table with such a key still loses the order of the shares that ask for it, and the summary says so. `test/known/testdata/heavy-key-loses-a-lookups-order.py` shows it.
 
 ## Drawn tables
 

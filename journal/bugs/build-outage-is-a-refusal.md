@@ -12,4 +12,4 @@
 
 **Cost.** An outage in words that the pattern lacks is still a refusal. A misspelt index has status 1.
 
-**Test.** `TestAnOutageOfTheModuleProxyIsNoRefusal`. pip was tried only with the finder's script.
+**Test.** `TestAnOutageOfTheModuleProxyIsNoRefusal` and `TestAnOutageOfPipsIndexIsNoRefusal`.

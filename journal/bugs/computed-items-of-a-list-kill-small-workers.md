@@ -25,7 +25,7 @@ The limit is a fifth lower, and now counts the clauses that a worker runs togeth
 **Wrong guesses.** Two clauses of about 130,000 terms seemed to run, but the files' statistics had ruled out all rows. An `OR` of string comparisons still killed workers after we gave it fewer rows at a time.
 Each comparison had its own cache for a dictionary's entries, which our measurement had missed, since it did not run the clause as a filter. A tree now has at most 64 such caches.
 
-**Filters of a join.** Their long lists are packed too. A list of 65,000 items on each side, which is as long as a command line allows, killed no worker of 128 MiB before that.
+**Filters of a join.** Their long lists are packed too. A list of 65,000 items on each side, which is as long as a command line allows, killed no worker of 128 MiB before that. The test is `TestALongListIsPackedAndKeepsItsItems`.
 
 **Cost.** Clauses of 104,858 to 131,072 terms are now refused on 128 MiB. A clause with over 64 separate functions of dictionary columns computes the rest for each row.
 

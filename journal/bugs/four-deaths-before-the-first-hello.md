@@ -20,4 +20,4 @@ With its first six workers killed, a query on one rank failed at 60 s before, an
 **Cost.** One more call to a lab host for each such launch.
 
 **Tests.** `TestFirstWorkersThatAreKnownToBeKilledDoNotUseUpTheWaitForTheFirst` in `internal/coordinator`, and `TestTheLabTellsOnceOfAWorkerThatWasKilledBeforeItsHello` in `internal/lab`.
-`TestFirstWorkersThatNeverComeAreLaunchedFourTimesAtMost` shows a platform that says nothing.
+`TestFirstWorkersThatNeverComeAreLaunchedFourTimesAtMost` shows a platform that says nothing, and `TestGapAJobFailsIfItsFirstWorkersDieOnAPlatformThatDoesNotSayWhy` that its job fails.

@@ -10,4 +10,4 @@ Files that Iceberg had taken over from Hive lack their partition column, so an o
 
 **Cost.** None.
 
-**Test.** `test_new_rows_do_not_hide_that_the_old_have_lost_their_partition` covers the rule with Delta. The review's script for Iceberg holds, and is not in the repository.
+**Test.** `test_imported_files_that_lack_their_partition_column_do_not_replace_their_iceberg_table`.

@@ -16,4 +16,4 @@ A standby that can reach neither the store nor the submitter in those seconds ca
 **Narrowed since.** A standby that is cut off learns of the stop later, from the stored report. But a coordinator gave the store only 1 s for that, so a short hiccup was enough. With standbys it now gives 5 s,
 which also makes the command start the coordinator that tries for 10 s more. The test is `TestASlowStoreStillGetsTheStopOfAJobWithStandbys`.
 
-**Open.** If the submitter reaches neither the store nor the standby for all that time, nothing leaves its machine, and the standby sees just what a lost machine would show. Only a process that outlives the command could tell it later.
+**Open.** If the submitter reaches neither the store nor the standby for all that time, nothing leaves its machine, and the standby sees just what a lost machine would show. Only a process that outlives the command could tell it later. `test/known/testdata/slow/cut-off-standby-finishes-a-stopped-job.py` shows it.

@@ -10,4 +10,4 @@ If Lambda throttled three questions, a Go program was built for the wrong proces
 
 **Rejected.** To fail at once would end jobs on amd64 that outlast the outage today.
 
-**Test.** `TestAFunctionsProcessorIsFoundThroughThrottlingAndWithTheRightsOfDeploy`. It covers the tries. The changed status has no test.
+**Test.** `TestAFunctionsProcessorIsFoundThroughThrottlingAndWithTheRightsOfDeploy` covers the tries, and `TestARefusalIsAFailureIfAnOutageMadeTheCommandGuessTheProcessor` the status.

@@ -77,7 +77,7 @@ func (g *Generator) join(left, right from) from {
 	if kind != "SEMI " && kind != "ANTI " {
 		f.tables = slices.Concat(left.tables, right.tables)
 		f.star = slices.Concat(left.star, slices.DeleteFunc(slices.Clone(right.star), func(c column) bool { return slices.Contains(using, c.name) }))
-	} else if right.withOn != "" {
+	} else if right.withOn != "" && !slices.Contains(using, "k_1") { // A subquery would give a second k that name.
 		other := right.withOn
 		if using != nil { // That needs the merged columns, and no table's name.
 			other = "SELECT * FROM " + right.text
