@@ -385,6 +385,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [nested-outputs-at-once](nested-outputs-at-once.md): Two jobs, one in a partition of the other, both succeeded if the inner one was slow to plan.
 - [new-release-behind-current-makes-another-job](new-release-behind-current-makes-another-job.md): A command that runs in `/app/current` with a relative input is refused as another job after a deployment, though its files are the same.
 - [newest-entry-lost-in-a-takeover](newest-entry-lost-in-a-takeover.md): After the loss of the log's newest entry, a new coordinator and its workers waited for each other.
+- [next-job-refuses-a-durations-own-mean](next-job-refuses-a-durations-own-mean.md): The next job refuses a duration's own mean.
+- [nights-of-one-query-are-no-table](nights-of-one-query-are-no-table.md): The nights of one query are no table.
 - [no-descriptors-to-start-python](no-descriptors-to-start-python.md): In the largest full mesh, a worker had too few descriptors to start Python again, and the job failed.
 - [no-receive-function-through-the-store](no-receive-function-through-the-store.md): Through the store, `ManyToMany` failed if a rank that is no receiver gave no receive function.
 - [node-with-an-old-copy-of-a-declared-input](node-with-an-old-copy-of-a-declared-input.md): A Python program whose steps open their declared files committed a sum of two nights, or of half the files, if one node had an old or empty disk.
@@ -440,6 +442,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-deletes-through-a-planted-link](overwrite-deletes-through-a-planted-link.md): `--overwrite` deleted files outside its location, through a link that someone had planted there.
 - [overwrite-destroys-half-of-a-protected-output](overwrite-destroys-half-of-a-protected-output.md): `--overwrite` removed `_SUCCESS` and some partitions before it met a folder that it could not write to, and left neither output.
 - [overwrite-drops-saved-rounds](overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
+- [overwrite-from-files-loses-what-only-the-table-says](overwrite-from-files-loses-what-only-the-table-says.md): An overwrite from files loses what only the table says.
 - [overwrite-from-live-files-blanks-the-partition](overwrite-from-live-files-blanks-the-partition.md): A Delta table that was overwritten from a dataset of its live files lost every value of its partition column.
 - [overwrite-from-own-files-drops-an-append](overwrite-from-own-files-drops-an-append.md): A job that read a list of a table's files and then overwrote the table removed the rows that another writer had committed meanwhile.
 - [overwrite-needs-permission-to-abort](overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
@@ -746,6 +749,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [unlistable-hidden-folder-gets-the-old-answer](unlistable-hidden-folder-gets-the-old-answer.md): A Python job was reported as finished after a change of a file that its step opened in another user's hidden folder with mode 711.
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
+- [upgrade-splits-a-table-of-zoned-times](upgrade-splits-a-table-of-zoned-times.md): An upgrade splits a table of zoned times.
 - [upsert-from-live-files-still-blanks-the-partition](upsert-from-live-files-still-blanks-the-partition.md): An overwrite from a dataset of a Delta table's files, joined with new rows, made the old rows' partition column NULL.
 - [upstream-working-files-cost-a-program-its-rounds](upstream-working-files-cost-a-program-its-rounds.md): A Python program that read a finished output failed, and could not be resumed, after a killed `verify` or a failed `--overwrite` there.
 - [usurped-job-goes-back](usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
