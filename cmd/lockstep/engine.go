@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"io"
 	"os"
 
@@ -18,6 +19,7 @@ type engineFlags struct {
 	compress                *join.Compression
 	plainEncoding, anyOrder *bool
 	minRounds               *int
+	unreadable              *map[string]map[string]string
 }
 
 // addEngine adds those, and the flags of any job.
@@ -37,6 +39,8 @@ func (j *jobFlags) addEngine(cmd *cobra.Command, f engineFlags) {
 		return err
 	})
 	flags.Lookup("into").Hidden = true
+	flags.Func("unreadable", "refuse a job that reads one of these columns", func(text string) error { return json.Unmarshal([]byte(text), f.unreadable) })
+	flags.Lookup("unreadable").Hidden = true
 	j.addOverwrite(cmd)
 	j.addForecast(cmd)
 	j.staging(cmd)

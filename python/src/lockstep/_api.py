@@ -32,7 +32,8 @@ Out: TypeAlias = Union[Location, "deltalake.DeltaTable", "pyiceberg.table.Table"
 Mode: TypeAlias = Literal["append", "overwrite", "replace-partitions"]
 Flag: TypeAlias = Location | float | Sequence[str] | None
 # Is given each input, and a function that lists it. Returns what that does, which is the command's argument.
-Observer: TypeAlias = Callable[[Table, Callable[[], str]], str]
+# It returns the command's argument for an input, and why the job must not read some of its columns.
+Observer: TypeAlias = Callable[[Table, Callable[[], str]], tuple[str, dict[str, str]]]
 
 EXIT_REFUSED = 2
 
@@ -184,8 +185,12 @@ def _repeatable(arguments: Collection[Any]) -> list[Any]:
     return [read.get(id(one)) or one for one in arguments]  # One that was used up is refused for that.
 
 
-def _ignore(table: Table, argument: Callable[[], str]) -> str:
-    return argument()
+def _ignore(table: Table, argument: Callable[[], str]) -> tuple[str, dict[str, str]]:
+    return argument(), {}
+
+
+def _forbid(unreadable: Mapping[str, Mapping[str, str]]) -> list[str]:
+    return [f"--unreadable={json.dumps(unreadable)}"] if any(unreadable.values()) else []
 
 
 def _deliver(
@@ -252,23 +257,24 @@ def dry_run(left: Table, right: Table, *, on: Keys, out: Out, **flags: Flag) -> 
     The text has the output's schema, the plan, the workers, and an estimated time and cost.
     Raises Refused where `join` would.
     """
-    return _describe(out, flags, lambda progress, job: _run("join", left, right, on, progress, job))
+    return _describe(out, flags, lambda progress, job, observe: _run("join", left, right, on, progress, job, observe))
 
 
 def dry_run_sql(query: str, *, tables: Mapping[str, Table], out: Out, **flags: Flag) -> str:
     """Is `dry_run` for `sql`. The text also has the query's steps."""
-    return _describe(out, flags, lambda progress, job: _run_sql(query, tables, progress, job))
+    return _describe(out, flags, lambda progress, job, observe: _run_sql(query, tables, progress, job, observe))
 
 
-def _describe(out: Any, flags: dict[str, Flag], command: Callable[[bool, dict[str, Flag]], _command.Outcome]) -> str:
+def _describe(out: Any, flags: dict[str, Flag], command: Callable[[bool, dict[str, Flag], Observer], _command.Outcome]) -> str:
     # Off here, since the answer is returned as text. Turn it on to see what the command prints meanwhile. No gain was
     # measured, and no journal entry discusses it.
     progress = bool(flags.pop("progress", False))
     write = _write_to(out, flags.pop("mode", None), flags.pop("txn", None), flags)
+    observe = write.note_input if write else _ignore
 
     def describe(location: Location, into: str | None) -> str:
         outcome, _ = _complete(
-            flags | {"out": location, "into": into, "dry_run": True}, lambda job: command(progress, job), Failed
+            flags | {"out": location, "into": into, "dry_run": True}, lambda job: command(progress, job, observe), Failed
         )
         return outcome.stdout
 
@@ -316,9 +322,11 @@ def _run(
         is_read_here = verb == "verify" and not flags.get("workers")  # The output may then be read-only.
         stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]), read_pipe)
         inputs: dict[str, str] = {}
+        unreadable: dict[str, dict[str, str]] = {}
         for side, table in ("left", left), ("right", right):
-            inputs[side] = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, side)))
-        outcome = _command.run([verb, *_spell_all({**inputs, "on": keys, **flags}), *stage.arguments()], progress, given)
+            inputs[side], unreadable[side] = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, side)))
+        arguments = _spell_all({**inputs, "on": keys, **flags})
+        outcome = _command.run([verb, *arguments, *_forbid(unreadable), *stage.arguments()], progress, given)
     _tables.check_none_was_hidden(inputs.values(), outcome.reason)
     return outcome
 
@@ -337,12 +345,14 @@ def _run_sql(
         file.write_bytes(query.encode(errors="surrogatepass"))
         arguments, inputs = _spell_all(flags | {"file": file}), []
         stage = Stage(Path(scratch, "staged"), _text(flags["out"]), read_pipe)
+        unreadable: dict[str, dict[str, str]] = {}
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")
-            inputs.append(observe(table, partial(_tables.argument, stage.take(table), Path(scratch, str(number)))))
-            arguments.append(f"--table={name}={inputs[-1]}")
-        outcome = _command.run(["sql", *arguments, *stage.arguments()], progress, given)
+            argument, unreadable[name] = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, str(number))))
+            inputs.append(argument)
+            arguments.append(f"--table={name}={argument}")
+        outcome = _command.run(["sql", *arguments, *_forbid(unreadable), *stage.arguments()], progress, given)
     _tables.check_none_was_hidden(inputs, outcome.reason)
     return outcome
 

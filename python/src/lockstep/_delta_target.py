@@ -103,6 +103,9 @@ class DeltaTarget:
     def log(self) -> str:
         return f"{self.root}/_delta_log"
 
+    def aliases(self) -> dict[int, list[str]]:
+        return {}
+
     def rows_of(self, txn: str) -> int | None:
         return self._table.transaction_version(_application(txn))
 

@@ -4,6 +4,7 @@ import copy
 import json
 import re
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from typing import Any, cast
 
 import pyarrow as pa
@@ -74,6 +75,15 @@ class IcebergTarget:
     def log(self) -> str:
         return _url(self._table.metadata_location)
 
+    def aliases(self) -> dict[int, list[str]]:
+        if (mapping := self._table.name_mapping()) is None:
+            return {}
+        mapped = list(mapping.root)
+        for one in mapped:
+            mapped.extend(one.fields)
+        names = {one.field_id: one.names for one in mapped}
+        return {field_id: names.get(field_id, []) for field_id in self._table.schema().field_ids}
+
     def rows_of(self, txn: str) -> int | None:
         rows = self._table.properties.get(f"{TXN}.{txn}")
         return None if rows is None else int(rows)
@@ -106,9 +116,14 @@ class IcebergTarget:
                 yield from (_url(entry.data_file.file_path) for entry in entries if entry.snapshot_id == self.version())
 
     def imported_files(self) -> Iterator[str]:
-        manifests = {one.manifest_path: one for snapshot in self._table.snapshots() for one in self._manifests(snapshot)}
+        """A part of the history whose files are gone is forgotten, as if it had expired."""
+        manifests: dict[str, ManifestFile] = {}
+        for snapshot in self._table.snapshots():
+            with suppress(FileNotFoundError):
+                manifests |= {one.manifest_path: one for one in self._manifests(snapshot)}
         for manifest in manifests.values():
-            yield from (_url(entry.data_file.file_path) for entry in manifest.fetch_manifest_entry(self._table.io))
+            with suppress(FileNotFoundError):
+                yield from (_url(entry.data_file.file_path) for entry in manifest.fetch_manifest_entry(self._table.io))
 
     def origins(self) -> list[str]:
         return [origin for one in self._table.snapshots() if one.summary and (origin := one.summary[ORIGIN])]

@@ -17,8 +17,9 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING
 
-from lockstep import _misread, _tables
+from lockstep import _tables
 from lockstep._errors import Failed
+from lockstep._misread import Misread
 from lockstep._named import WILDCARD, Named, canonical
 
 if TYPE_CHECKING:
@@ -27,6 +28,8 @@ if TYPE_CHECKING:
 
 ADVICE = "list its files again, or give the table itself in the list's place, with a filter for the rows that are to go"
 JOB = re.compile(r"/(lockstep-[0-9a-f]{32}-\d+)/")
+# Tables leave such folders to their users. One with "=" is a partition's.
+HIDDEN_FOLDER = re.compile(r"/[_.][^/=]*/")
 
 
 class Reading:
@@ -37,25 +40,28 @@ class Reading:
         self._versions: set[object] = set()  # of the inputs that are the table itself
         self._others: list[Named] = []
         self._plain: list[Named] = []  # those of the others that are no table, and so may name dead files
+        self._misread: list[Misread] = []
         self._has_table = False
         self._first_version: object = None
         self._sources: set[str] = set()  # for `origin`
         self._canonical = lru_cache(maxsize=None)(canonical)
 
-    def note(self, table: object, list_it: Callable[[], str]) -> str:
-        """Lists an input, and returns what the command is given for it."""
+    def note(self, table: object, list_it: Callable[[], str], shape: Shape) -> tuple[str, dict[str, str]]:
+        """Lists an input. Returns what the command is given for it, and why the job must not read some of its columns."""
         self._first_version = self._target.version()
         version, argument = self._target.version_read(table), list_it()
         if version is not None:
             self._versions |= {version, self._target.version_read(table)}  # Another thread may have moved it either way.
             self._has_table = True
-            return argument
+            return argument, {}
         self._others.append(named := Named(argument))
-        if not _tables._is(table, "deltalake", "DeltaTable") and not _tables._is(table, "pyiceberg.table", "Table"):
-            self._plain.append(named)
-        if named.among(self._first_files):
+        if live := named.among(self._first_files):
             self._versions.add(self._first_version)
-        return argument
+        if _tables._is(table, "deltalake", "DeltaTable") or _tables._is(table, "pyiceberg.table", "Table"):
+            return argument, {}
+        self._plain.append(named)
+        self._misread.append(misread := Misread(named, sorted(live), shape, self._target.aliases()))
+        return argument, {name: f"the job would read {how}: {self._advice()}" for name, how in misread.columns().items()}
 
     def check(self, replaced: Callable[[], Iterable[str]]) -> None:
         """Raises if removing these files from the target's present version could undo a commit that the job has not seen."""
@@ -85,11 +91,14 @@ class Reading:
         if read and (missed := unread or self._missed(read, removed)):
             raise Failed(f"an input has files of {name} but not {min(missed)}, which the commit would remove. {stale}")
 
-    def check_columns(self, files: Sequence[Written], shape: Shape) -> None:
-        """Raises if the job read the table's files without what only its log says of their columns."""
-        for named in self._plain:
-            for reason in _misread.reasons(named, sorted(named.among(self._files())), shape, files):
-                raise Failed(f"the job read {reason}, so nothing was committed: give {self._target.name} itself, not its files")
+    def check_columns(self, files: Sequence[Written]) -> None:
+        """Raises if the job's files may lack partition values that only the table's log has."""
+        for misread in self._misread:
+            for how in misread.blanked(files):
+                raise Failed(f"the job read {how}, so nothing was committed: {self._advice()}")
+
+    def _advice(self) -> str:
+        return f"give {self._target.name} itself, not its files"
 
     @property
     def has_its_rows(self) -> bool:
@@ -146,4 +155,5 @@ def _digest(name: str) -> str:
 
 
 def _is_data_file(below_root: str) -> bool:
-    return below_root.endswith(".parquet") and not WILDCARD.search(below_root.rpartition("/")[2])
+    name = below_root.rpartition("/")[2]
+    return name.endswith(".parquet") and not WILDCARD.search(name) and not HIDDEN_FOLDER.match(below_root)

@@ -92,6 +92,9 @@ class Target(Protocol):
     def shape(self, mode: Mode) -> Shape:
         """Raises Refused if the table cannot be written so."""
 
+    def aliases(self) -> dict[int, list[str]]:
+        """Returns, by field id, a column's names in files without ids, unless that is just its stored name."""
+
     def rows_of(self, txn: str) -> int | None:
         """Returns None unless the table has a record of the txn. That outlives a rollback."""
 
@@ -160,8 +163,8 @@ class Write:
         self._prefix = _prefix(target, f"{target.identity}\n{name}")
         self._old_prefix = _prefix(target, name)  # Release 08eb69c1 put the txn's files there.
 
-    def note_input(self, table: object, argument: Callable[[], str]) -> str:
-        return argument() if self._mode == "append" else self._reading.note(table, argument)
+    def note_input(self, table: object, argument: Callable[[], str]) -> tuple[str, dict[str, str]]:
+        return (argument(), {}) if self._mode == "append" else self._reading.note(table, argument, self.target.shape(self._mode))
 
     def files(self, rows: int) -> list[str]:
         """Returns all the files of the commit, which had so many rows, or raises."""
@@ -289,7 +292,7 @@ class Write:
                 raise Failed(f"the columns or partitions of {target.name} changed during the job, so nothing was committed")
             if self._mode != "append":
                 self._reading.check(lambda: target.replaced_by(files, self._mode))
-                self._reading.check_columns(files, shape)
+                self._reading.check_columns(files)
             if missing := self._missing(urls):
                 raise Failed(f"{min(missing)} is gone, as after a vacuum, so nothing was committed: call again")
             before = target.version()
