@@ -158,6 +158,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [empty-pages-are-followed-for-ever](empty-pages-are-followed-for-ever.md): A listing never ends if the store sends empty pages with new tokens without end.
 - [empty-success-refuses-its-job](empty-success-refuses-its-job.md): A `_SUCCESS` that the store had emptied or cut made its own job's command refuse.
 - [empty-table-name-reads-the-root](empty-table-name-reads-the-root.md): A table with no name was taken to be the root of the file system.
+- [empty-table-refuses-ordered-categories](empty-table-refuses-ordered-categories.md): Ordered categories cannot be compared beside those of a table with no rows.
 - [empty-table-replanned](empty-table-replanned.md): A join against an empty table crashed every worker once its round was planned again.
 - [emptyings-use-up-an-inventory](emptyings-use-up-an-inventory.md): On MinIO and versitygw, repeated emptyings can leave an empty location refused.
 - [encode_loses_fields](encode_loses_fields.md): Encode dropped exported fields without a word.
@@ -184,11 +185,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [file-lost-just-before-success](file-lost-just-before-success.md): A visible file that is lost just before `_SUCCESS` appears goes unnoticed by the job.
 - [file-that-came-and-went-is-counted](file-that-came-and-went-is-counted.md): A Python step that expands its declared glob itself counted a file that was there for only a part of the round, with status 0.
 - [file-that-the-store-cannot-return](file-that-the-store-cannot-return.md): A file that the store failed to return stopped the job until it was removed.
+- [file-that-was-never-the-tables-fails-its-overwrite](file-that-was-never-the-tables-fails-its-overwrite.md): An overwrite from `TABLE/_staging/tonight.parquet` failed, saying that this is no live file.
 - [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
 - [filled-or-united-ordered-category-is-refused](filled-or-united-ordered-category-is-refused.md): A query could not write `coalesce(band, 'adult')` or a union of pandas' ordered categories, though 08eb69c1 gave DuckDB's rows.
 - [filter-after-chained-withs-kills-workers](filter-after-chained-withs-kills-workers.md): A filter on a column that 20 WITH steps had recoded grew to hundreds of thousands of terms, and workers were killed for their memory.
 - [filter-makes-a-lookup-lose-its-order](filter-makes-a-lookup-lose-its-order.md): A filter could make a lookup shuffle, and lose a sorted table's order.
 - [filter-makes-the-larger-table-the-build](filter-makes-the-larger-table-the-build.md): A join that worked failed for want of memory once a filter dropped 5% of it.
+- [filter-on-a-lost-partition-empties-the-table](filter-on-a-lost-partition-empties-the-table.md): An overwrite from a dataset of a Delta table's files dropped every row, if it filtered or joined on the partition column that they lack.
 - [filter-that-is-not-utf8](filter-that-is-not-utf8.md): A filter in Latin-1 was silently changed on its way to the workers.
 - [filter-whose-first-rows-pass](filter-whose-first-rows-pass.md): A join was refused for a table that fitted, because the first rows of its files passed the filter.
 - [finished-job-interrupted-again](finished-job-interrupted-again.md): A command that was run again on its finished job had status 1 if it was interrupted, and 2 with a lower --max-cost.
@@ -372,6 +375,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [moment-of-io-errors-refuses-a-job](moment-of-io-errors-refuses-a-job.md): A write to a directory failed with "file exists" if an I/O error hit both its sync and the removal of its temporary file.
 - [most-workers-lossy-are-kept](most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
 - [mount-away-for-a-moment-leaves-a-gap-in-the-log](mount-away-for-a-moment-leaves-a-gap-in-the-log.md): A job wrote log entries below the bare mount point while its file system was unmounted, and could never be resumed afterwards.
+- [moved-names-still-pass-an-overwrite](moved-names-still-pass-an-overwrite.md): An overwrite from an Iceberg table's files moved or blanked a renamed column in a map, in another case, or in imported files.
 - [named-s3-file-needs-a-listing](named-s3-file-needs-a-listing.md): A named S3 file was refused if its bucket allowed reads but no listing.
 - [named-s3-file-still-needs-a-listing](named-s3-file-still-needs-a-listing.md): Without the right to list, a Python program's declared file was refused, and so was `verify` of a join of an earlier job's files.
 - [named-zone-follows-the-machines-files](named-zone-follows-the-machines-files.md): Times before 1970 in Oslo or Amsterdam, and any in `UTC+05:30`, were cast to other times than DuckDB's.
@@ -400,6 +404,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [null-member-changes-the-unit](null-member-changes-the-unit.md): A nested column that was all NULL in one file could make another file's timestamps unreadable.
 - [null-member-sets-others-at-odds](null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
 - [old-legacy-timestamp-fails-a-query](old-legacy-timestamp-fails-a-query.md): `extract(year FROM ts)` failed on a timestamp before 1900 in Spark's legacy calendar, though 08eb69c1 had the right year.
+- [old-snapshot-blocks-every-iceberg-overwrite](old-snapshot-blocks-every-iceberg-overwrite.md): An overwrite of an Iceberg table from a path failed if an old snapshot's manifests had been removed.
 - [old-success-stands-over-a-new-output](old-success-stands-over-a-new-output.md): If a gateway answered the removal of `_SUCCESS` without passing it on, `--overwrite` swapped the files under the old one.
 - [old-zoned-partition-of-polars-is-refused](old-zoned-partition-of-polars-is-refused.md): A table partitioned by a timestamp from when its zone's offset had seconds was refused, because the path has that offset in minutes.
 - [older-table-libraries-raise-bare-errors](older-table-libraries-raise-bare-errors.md): With an older deltalake or pyiceberg, a call raised `KeyError` or `ImportError`, or ran its whole job and then failed to commit.
@@ -747,6 +752,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [unfinished-overwrite-deletes-a-restored-output](unfinished-overwrite-deletes-a-restored-output.md): An `--overwrite` that had failed or was still running deleted an output that was restored meanwhile, even if it was resumed without that flag.
 - [union-with-a-category-loses-the-order](union-with-a-category-loses-the-order.md): The `max` of low < mid < high was `mid` after `UNION ALL SELECT 'low'`.
 - [unlistable-hidden-folder-gets-the-old-answer](unlistable-hidden-folder-gets-the-old-answer.md): A Python job was reported as finished after a change of a file that its step opened in another user's hidden folder with mode 711.
+- [unread-column-fails-an-overwrite](unread-column-fails-an-overwrite.md): An overwrite from an Iceberg table's files failed for a column that was dropped and added again, though the job did not read it.
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
 - [upgrade-splits-a-table-of-zoned-times](upgrade-splits-a-table-of-zoned-times.md): An upgrade splits a table of zoned times.

@@ -6,7 +6,7 @@
 
 **Cause.** The test added up every range that was asked for. The clock decides two kinds of those. Of 67 runs on two cores beside 14 busy loops, one passed the limit for a hedged read (10.3%), and two for a second copy of a late worker's work (11.3% and 18.1%). Both are what the system should do.
 
-**Fix.** Each request now tells the server which try of its call it is, in the SDK's own header, which used to call every try the first. The test adds up first tries, and holds them to the same tenth unless the report has a late worker. Two checks are new, and hold in every run: the bytes that any request covered, and the sum on one worker, where nobody can make a second copy. The test of a dry run's reads had the same flaw, and leaves repeats out too.
+**Fix.** Each request now tells the server which try of its call it is, in the SDK's own header, which used to call every try the first. The test adds up first tries, and holds them to the same tenth, plus one reading of the chromosome by each worker for each piece of work that the report says was done again. Repeats may be at most half as many as first tries. An independent check asked for those two bounds, which the first version lacked. A bug that makes needless second copies would still pass here. Two checks are new, and hold in every run: the bytes that any request covered, and the sum on one worker, where nobody can make a second copy. The test of a dry run's reads had the same flaw, and leaves repeats out too.
 
 **Test.** `TestStalledRequestsAreSentAgainAndReadsResume` checks the header.
 

@@ -67,9 +67,12 @@ func TestADryRunReadsLittleOfALargeTableAndWritesNothing(t *testing.T) {
 	for i, r := range proxy.Records() {
 		if i < len(generating) {
 			stored += r.Sent
-		} else if r.IsRepeat() {
-			continue // How many reads are hedged goes by the machine's load.
-		} else if read += r.Received; r.Op != "get" && r.Op != "head" && !strings.HasPrefix(r.Op, "list") {
+			continue
+		}
+		if !r.IsRepeat() { // How many reads are hedged goes by the machine's load.
+			read += r.Received
+		}
+		if r.Op != "get" && r.Op != "head" && !strings.HasPrefix(r.Op, "list") {
 			t.Errorf("a %s of %s", r.Op, r.Key)
 		}
 	}

@@ -261,6 +261,7 @@ func TestAFilterForOneChromosomeReadsATenthOfTheTable(t *testing.T) {
 			write(t, j.Right+"/a.parquet", "SELECT i AS sample_id, i % 7 AS population FROM range(1000) t(i)")
 			j.On, j.LeftWhere = []string{"sample_id"}, "chrom = 'chr21'"
 			all := value[int64](t, "SELECT sum(size)::BIGINT FROM read_blob("+duck.Quote(j.Left+"/**")+")")
+			var requests []s3proxy.Record
 			// One worker has nobody to make a second copy, so the limit always holds for all that it asks for.
 			for _, workers := range []string{"1", "4"} {
 				for _, plan := range []string{"shuffle", "lookup"} {
@@ -270,13 +271,18 @@ func TestAFilterForOneChromosomeReadsATenthOfTheTable(t *testing.T) {
 					summary := command.Succeed(t, s3server.Env(proxy.Endpoint), j.args("join", "--workers", workers, "--plan", plan, "--overwrite", "--report", path)...)
 					proxy.Close()
 					asked, covered := bytesRead(proxy.Records(), "variants/")
-					copied := workers != "1" && hadALateWorker(t, path)
-					t.Logf("by %s on %s workers, %d of %d bytes were asked for, and %d covered; second copies: %t", plan, workers, asked, all, covered, copied)
-					if asked == 0 || covered > all/10 || asked > all/10 && !copied || !strings.Contains(summary.Stdout, "the filter keeps 40,000 rows") {
+					again := workDoneAgain(t, path)
+					requests = append(requests, proxy.Records()...)
+					t.Logf("by %s on %s workers, %d of %d bytes were asked for, and %d covered; work done again: %d", plan, workers, asked, all, covered, again)
+					// For such work, each of the 4 workers may read the chromosome, one of 24, once more.
+					if asked == 0 || covered > all/10 || asked > all/10+again*4*all/24 || !strings.Contains(summary.Stdout, "the filter keeps 40,000 rows") {
 						t.Error(summary)
 					}
 					command.Succeed(t, j.env(), j.args("verify")...)
 				}
+			}
+			if sent, firsts := len(requests), len(slices.DeleteFunc(requests, s3proxy.Record.IsRepeat)); sent > firsts*3/2 {
+				t.Errorf("%d calls took %d requests", firsts, sent)
 			}
 		})
 	}
@@ -304,18 +310,19 @@ func bytesRead(records []s3proxy.Record, prefix string) (asked, covered int64) {
 	return asked, covered
 }
 
-// hadALateWorker tells whether a report has work that was done twice for a worker's lateness, as it is on a busy machine.
-func hadALateWorker(t *testing.T, path string) bool {
+// workDoneAgain counts a report's pieces of work that were done twice for a worker's lateness, as on a busy machine.
+func workDoneAgain(t *testing.T, path string) int64 {
 	type work struct{ Why string }
 	var r struct {
-		Notes struct {
+		Replacements int64
+		Notes        struct {
 			SecondCopies struct{ Work []work } `json:"second_copies"`
 		}
 	}
 	data, err := os.ReadFile(path)
 	must(t, err)
 	must(t, json.Unmarshal(data, &r))
-	return slices.ContainsFunc(r.Notes.SecondCopies.Work, func(w work) bool { return w.Why != "declined" }) // The other reasons go by the clock.
+	return r.Replacements + int64(len(slices.DeleteFunc(r.Notes.SecondCopies.Work, func(w work) bool { return w.Why == "declined" }))) // The other reasons go by the clock.
 }
 
 func TestAFilterIsPartOfTheJob(t *testing.T) {
