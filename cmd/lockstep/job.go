@@ -216,7 +216,8 @@ func reportInterrupt(path string) {
 
 // reportRefusal writes --report for a command line that was not understood.
 func reportRefusal(cmd *cobra.Command, why error) {
-	if cmd.Flags().Lookup("report") == nil && cmd.HasParent() { // The root stands for a command that was not recognised.
+	hasFlag := cmd.Flags().Lookup("report") != nil
+	if !hasFlag && cmd.HasParent() { // The root stands for a command that was not recognised.
 		return
 	}
 	// The command's own parser may have stopped before it came to this flag, or to the file that sets it.
@@ -239,7 +240,7 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	if cmp.Or(checkOutside(cmd, "--report", *path, *out), checkNoInput(lenient, "--report", *path), checkNoProgramsInput(cmd, lenient, "--report", *path)) != nil {
 		return
 	}
-	if !cmd.HasParent() && !isWrittenBy("--report", *path) {
+	if !hasFlag && !isWrittenBy("--report", *path) {
 		return
 	}
 	// Such a line does not say which of its words are inputs, so any other text is spared.
