@@ -95,5 +95,5 @@ def test_an_iceberg_table_is_not_overwritten_from_files_whose_names_have_moved(n
     lake.create(rows.schema).append(rows)
     lake.load().update_schema().rename_column(name, "old").commit()
     lake.load().update_schema().add_column(tuple(name.split(".")), LongType()).commit()
-    with pytest.raises(lockstep.Failed, match=f"whose '{name}' is another column"):
+    with pytest.raises(lockstep.Refused, match=f"whose '{name}' is another column"):
         copy(lake.files(), lake.load(), mode="overwrite")
