@@ -113,7 +113,9 @@ func TestJSONStaysJSONUntilItIsCastOrComputedWith(t *testing.T) {
 			t.Errorf("text that is no JSON gave %v", err)
 		}
 		const cast = "SELECT coalesce(js::VARCHAR, '{') c, js::VARCHAR js FROM t UNION ALL SELECT js::VARCHAR, s FROM t"
-		j.answers(t, cast, cast)
+		if outcome := j.run(t, queries.Query{Text: cast}, locksteptest.Options{Ranks: 1}, nil); outcome != same {
+			t.Errorf("%s: %s", cast, outcome)
+		}
 	})
 }
 
