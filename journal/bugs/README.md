@@ -187,6 +187,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [file-that-the-store-cannot-return](file-that-the-store-cannot-return.md): A file that the store failed to return stopped the job until it was removed.
 - [file-that-was-never-the-tables-fails-its-overwrite](file-that-was-never-the-tables-fails-its-overwrite.md): An overwrite from `TABLE/_staging/tonight.parquet` failed, saying that this is no live file.
 - [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
+- [filled-categories-of-unknown-order-go-by-text](filled-categories-of-unknown-order-go-by-text.md): `max(coalesce(g, 'low'))` over a union of different ordered categories gave `mid`, though `max(g)` was refused.
 - [filled-or-united-ordered-category-is-refused](filled-or-united-ordered-category-is-refused.md): A query could not write `coalesce(band, 'adult')` or a union of pandas' ordered categories, though 08eb69c1 gave DuckDB's rows.
 - [filter-after-chained-withs-kills-workers](filter-after-chained-withs-kills-workers.md): A filter on a column that 20 WITH steps had recoded grew to hundreds of thousands of terms, and workers were killed for their memory.
 - [filter-makes-a-lookup-lose-its-order](filter-makes-a-lookup-lose-its-order.md): A filter could make a lookup shuffle, and lose a sorted table's order.

@@ -10,8 +10,8 @@ Ordered categories cannot be compared beside those of a table with no rows.
 
 **Cause.** `readCategories` gives nil for a table with no rows. internal/data/table/categories.go `oneOrder` allows for `a == nil` but not `b == nil`. internal/engine/meaning/compare.go `ranked` counts that nil as a second order.
 
-**Open.** There was no time to try this fix: Add `case b == nil: return a, nil`. In `ranked`, skip an ordered column that has no rows.
+**Fix.** Add `case b == nil: return a, nil`. In `ranked`, skip an ordered column that has no rows.
 
 **Also refused now, and exact before** (seen by hand): an all-NULL ordered categorical with no categories (`t.Rows > 0` gives errNoOrder); and sorted categories A < B < C in one file beside a file of plain strings C, A, B, whose dictionary is taken for an order.
 
-**Test.** `test/known/testdata/slow/empty-table-refuses-ordered-categories.py` is expected to fail.
+**Test.** `test_ordered_categories_keep_their_order_beside_a_table_with_no_rows`.

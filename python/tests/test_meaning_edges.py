@@ -606,3 +606,19 @@ def test_integers_that_replaced_another_column_stay_exact_in_pandas():
     pq.write_table(pa.table({"k": [1, 2]}), "t.parquet")
     frame = pd.read_parquet(run("SELECT * FROM t LEFT JOIN u USING (k)", "tu"))
     assert [int(frame[name].max()) for name in old] == [2**60 + 1] * len(old)
+
+
+def test_ordered_categories_keep_their_order_beside_a_table_with_no_rows():
+    pq.write_table(in_order("low", "mid", "high"), "t.parquet")
+    in_order("low", "mid", "high").to_pandas().head(0).to_parquet("u.parquet")
+    assert answer("SELECT max(c) FROM (SELECT c FROM t UNION ALL SELECT c FROM u)", "tu") == ["high"]
+    assert answer("SELECT max(t.c) FROM t LEFT JOIN u USING (k) WHERE t.c > u.c OR u.c IS NULL", "tu") == ["high"]
+
+
+def test_filling_does_not_make_text_of_categories_with_no_one_order():
+    pq.write_table(in_order("low", "mid", "high"), "t.parquet")
+    pq.write_table(in_order("low", "mid", "high", "extreme"), "u.parquet")
+    filled = "SELECT coalesce(c, 'low') AS c FROM (SELECT c FROM t UNION ALL SELECT c FROM u)"
+    assert set(answer(filled, "tu")) == {"low", "mid", "high", "extreme"}
+    with pytest.raises(lockstep.Refused, match="categor"):
+        run(f"SELECT max(c) FROM ({filled})", "tu")

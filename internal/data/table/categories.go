@@ -66,6 +66,8 @@ func oneOrder(a, b []string) ([]string, error) {
 	switch {
 	case a == nil, slices.Equal(a, b):
 		return b, nil
+	case b == nil:
+		return a, nil
 	case slices.IsSorted(a) && slices.IsSorted(b):
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))), nil
 	}
@@ -165,6 +167,9 @@ func (c *Column) dropCategories() {
 		}
 	}
 }
+
+// IsOrdered reports whether the column is an ordered categorical. If its table has no rows, it has no Categories.
+func (c *Column) IsOrdered() bool { return c.ordered[""] != nil }
 
 // IsBignum reports whether the values are the text of DuckDB's integers of any length.
 func (c *Column) IsBignum() bool {

@@ -98,7 +98,9 @@ func ranked(values []*expr.Expr) (_ []*expr.Expr, restore func(*expr.Expr) *expr
 		if err != nil {
 			return nil, nil, err
 		}
-		orders = append(orders, categories)
+		if categories != nil || !Of(v).IsOrdered() { // One with no rows suits any order.
+			orders = append(orders, categories)
+		}
 	}
 	if !slices.ContainsFunc(orders, func(order []string) bool { return !slices.IsSorted(order) }) {
 		return values, func(e *expr.Expr) *expr.Expr { return e }, nil

@@ -239,8 +239,8 @@ func admitting(c *table.Column, t expr.Type, v *expr.Expr) *table.Column {
 		return c.Loosened().Proleptic()
 	case t.HasDates() || t.Kind == expr.Time || c.IsSpan():
 		return c.Loosened()
-	case t.Kind == expr.Varchar: // With a string that is not known to be among its categories, it is plain text.
-		if categories, err := c.Categories(); err != nil || categories != nil && !slices.Contains(categories, constant.Text) {
+	case t.Kind == expr.Varchar: // With a string that is known not to be among its categories, it is plain text.
+		if categories, err := c.Categories(); err == nil && categories != nil && !slices.Contains(categories, constant.Text) || c.IsBignum() {
 			return c.Loosened()
 		}
 	}
