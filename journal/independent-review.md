@@ -1,6 +1,6 @@
 # An independent review: the promises, a checker, and what the fault runs found
 
-The reviewer wrote none of the system and fixed none of it. [docs/promises.md](../docs/promises.md) is
+The reviewer wrote none of the system and fixed none of it. [test/PROMISES.md](../test/PROMISES.md) is
 the list of what is promised, with the rule or run that judges each item.
 [docs/faults.md](../docs/faults.md) has the commands and the results. Every time here was taken on one
 32-core machine that others were using too, at load averages from 100 to 900.
@@ -118,7 +118,7 @@ fixed runs passed at `52c03a1`, and on four cores at `5f93bdc`. `make review` re
 
 After the last change to the code, `de6b7fe`, another reviewer who had written none of it repeated the check
 from a fresh clone, and read the documents again for promises that no run judged. There were fourteen, which were
-added to [the list](../docs/promises.md).
+added to [the list](../test/PROMISES.md).
 
 `make review` passed at the first try: 69 fixed runs, a campaign of 100 on new seeds, and 70 runs whose faults
 never heal, all exact and unattended. The 70 have the same seeds as before.
@@ -210,7 +210,7 @@ other runs. **No run gave a wrong answer or broke one of the five promises.**
 
 **Promises that nothing judged.** The checker could not judge `--overwrite` at all, since it forbade every deletion; it now has a rule for
 their order. No real job of one round had its location reused, although that is the default. No fault run gave a build up. Each now has runs, and
-`combined-*` put one recovery inside another. Four promises have only unit tests, and were added to [the list](../docs/promises.md).
+`combined-*` put one recovery inside another. Four promises have only unit tests, and were added to [the list](../test/PROMISES.md).
 
 | | What happened | Found by | Outcome |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 This is how things stood at 835bd5d0, in more detail than the manual keeps. [faults.md](../docs/faults.md) says what is true now.
 
 Each run is a real `lockstep join` on real processes behind NAT. Its output is compared with DuckDB's,
-and its record is judged against [the promises](../docs/promises.md).
+and its record is judged against [the promises](../test/PROMISES.md).
 
 | Command | Runs | Takes |
 |---|---|---|

@@ -302,7 +302,7 @@ func allScenarios() map[string]scenario {
 }
 
 func TestThePromisesNameRunsThatExist(t *testing.T) {
-	document, err := os.ReadFile("../../docs/promises.md")
+	document, err := os.ReadFile("../PROMISES.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -310,7 +310,7 @@ func TestThePromisesNameRunsThatExist(t *testing.T) {
 	for _, named := range regexp.MustCompile("`([a-z*][a-z0-9*]*-[a-z0-9*-]+)`").FindAllSubmatch(document, -1) {
 		pattern := regexp.MustCompile("^" + strings.ReplaceAll(string(named[1]), "*", ".*") + "$")
 		if !slices.ContainsFunc(runs, pattern.MatchString) {
-			t.Errorf("docs/promises.md names %s, and there is no such run", named[0])
+			t.Errorf("test/PROMISES.md names %s, and there is no such run", named[0])
 		}
 	}
 }

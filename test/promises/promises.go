@@ -1,6 +1,6 @@
 // Package promises judges a job by what was recorded of it: its events, the
 // requests that reached its store, and what is in its output location.
-// docs/promises.md lists the promises, and README.md here the rules.
+// test/PROMISES.md lists the promises, and README.md here the rules.
 //
 // It shares no code with the system, and has its own types for all that it
 // reads. It relies on three orders and no other: that of one process's events,

@@ -60,19 +60,19 @@ func TestThePromisesAreAllThereAndNameTestsThatExist(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	document := read(t, "docs/promises.md")
+	document := read(t, "test/PROMISES.md")
 	for _, match := range regexp.MustCompile("`("+name+")`").FindAllSubmatch(document, -1) {
 		if !tests[string(match[1])] {
-			t.Errorf("docs/promises.md names %s, and there is no such test", match[1])
+			t.Errorf("test/PROMISES.md names %s, and there is no such test", match[1])
 		}
 	}
 	for n := 1; n <= promised; n++ {
 		if !bytes.Contains(document, fmt.Appendf(nil, "\n| P%d | ", n)) {
-			t.Errorf("docs/promises.md has lost P%d", n)
+			t.Errorf("test/PROMISES.md has lost P%d", n)
 		}
 	}
 	if bytes.Contains(document, fmt.Appendf(nil, "\n| P%d | ", promised+1)) {
-		t.Errorf("docs/promises.md has gained P%d: raise promised in this test", promised+1)
+		t.Errorf("test/PROMISES.md has gained P%d: raise promised in this test", promised+1)
 	}
 }
 
