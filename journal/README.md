@@ -143,6 +143,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [deleted-rows](deleted-rows.md): the reader shows a file with deleted rows as a shorter one, so no count or operator knows of them.
 - [forms-of-inputs](forms-of-inputs.md): old lists are rewritten in the schema alone; what helps with shredded variants; which hidden files an output may hold.
 - [commit-to-tables](commit-to-tables.md): workers write files in a table's own form, and its library commits them once for each txn.
+- [overwrite-from-the-table-itself](overwrite-from-the-table-itself.md): a table's files are refused as the input of its overwrite, since the checks that made them safe had no end.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
 - [partner-dictionaries](partner-dictionaries.md): a partner is copied and hashed once for a row group, and the plan says which strings are plain.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"io"
 	"os"
 
@@ -19,7 +18,6 @@ type engineFlags struct {
 	compress                *join.Compression
 	plainEncoding, anyOrder *bool
 	minRounds               *int
-	unreadable              *map[string]map[string]string
 }
 
 // addEngine adds those, and the flags of any job.
@@ -39,8 +37,6 @@ func (j *jobFlags) addEngine(cmd *cobra.Command, f engineFlags) {
 		return err
 	})
 	flags.Lookup("into").Hidden = true
-	flags.Func("unreadable", "refuse a job that reads one of these columns", func(text string) error { return json.Unmarshal([]byte(text), f.unreadable) })
-	flags.Lookup("unreadable").Hidden = true
 	j.addOverwrite(cmd)
 	j.addForecast(cmd)
 	j.staging(cmd)

@@ -69,7 +69,7 @@ unless an input file has been added, changed or removed since.`,
 	// Both are off by default: see join.Args.Expect.
 	flags.Var(choice[join.Expectation]{&args.Expect, []string{string(join.ManyToOne)}}, "expect", "with `many-to-one`, fail before the commit if a left row has more than one partner")
 	flags.Var((*fraction)(&args.MinMatched), "min-matched", "fail before the commit if less than this `part` of the left rows, such as 1%, has a partner")
-	job.addEngine(cmd, engineFlags{&out, &args.Codec, &args.Into, &args.Plan, &args.Compress, &args.PlainEncoding, &args.AnyOrder, &args.MinRounds, &args.Unreadable})
+	job.addEngine(cmd, engineFlags{&out, &args.Codec, &args.Into, &args.Plan, &args.Compress, &args.PlainEncoding, &args.AnyOrder, &args.MinRounds})
 	require(cmd, "left", "right", "on", "out")
 	return cmd
 }

@@ -49,7 +49,7 @@ Tables are given as they are to join, and a job is resumed in the same way.`,
 	flags := cmd.Flags()
 	flags.Var(&namedTables{tables: args.Tables}, "table", "a table of the query, as `NAME=URL`; the URL may be a glob in quotes, or @FILE with one URL a line; repeat it for each table")
 	flags.StringVar(&file, "file", "", "read the query from this `file`")
-	job.addEngine(cmd, engineFlags{&out, &args.Codec, &args.Into, &args.Plan, &args.Compress, &args.PlainEncoding, &args.AnyOrder, &args.MinRounds, &args.Unreadable})
+	job.addEngine(cmd, engineFlags{&out, &args.Codec, &args.Into, &args.Plan, &args.Compress, &args.PlainEncoding, &args.AnyOrder, &args.MinRounds})
 	addPartitionFlag(cmd, &args.PartitionBy)
 	require(cmd, "table", "out")
 	return cmd

@@ -15,3 +15,5 @@ An overwrite failed unless each list among its inputs had every file that it rem
 **Why that stays.** `test_gap_for_a_fresh_list_of_older_files_beside_their_table` and `test_a_list_is_stale_beside_an_input_that_is_not` have the same table and the same inputs, so no rule on those passes both. We weighed going by the query, and committing if it keeps all of the table's rows. But a left join with a stale list keeps the newer rows and empties their columns. Of a failure and a loss we take the failure.
 
 **Test.** `test_a_table_is_overwritten_from_its_newest_files_and_the_rest`.
+
+**Later.** These checks gave way to [one rule](../overwrite-from-the-table-itself.md): a table's files are refused before the job.

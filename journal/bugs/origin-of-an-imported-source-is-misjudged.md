@@ -15,3 +15,5 @@ An overwrite from a table's imported source could drop another writer's row, and
 **Cost.** A source must be given by the same path each time, and not once as a file and then as its directory.
 
 **Test.** `test_a_source_replaces_no_job_that_also_read_another_writers_rows`, `test_a_table_is_remade_from_its_source_and_each_nights_file` and `test_gap_for_a_table_that_an_earlier_release_made_from_its_source`.
+
+**Later.** These checks gave way to [one rule](../overwrite-from-the-table-itself.md): a table's files are refused before the job. No origin is recorded or needed.

@@ -13,6 +13,6 @@ An overwrite from files loses what only the table says.
 
 **Cause.** python/src/lockstep/_misread.py:26-29 minds a lacking column only if it is a partition (1). `_moved` goes by field ids, which Delta's files from before the mapping lack (2). `_iceberg_target._Rows` is staged like any frame, so `Reading.note` does not see the table's files in it (3).
 
-**Open.** There was no time to try this fix: Object if a file that was read lacks a column with an initial default; object if a file has a column's name but not its `stored` one; let `_Rows` carry its URLs for `Reading`.
+**Fix.** We did not add three more checks. By [one rule](../overwrite-from-the-table-itself.md), a table's files are refused as the input of its overwrite, and `_Rows` carries its URLs.
 
-**Test.** `test/known/testdata/slow/overwrite-from-files-loses-what-only-the-table-says.py` is expected to fail.
+**Test.** `test_a_tables_files_are_refused_before_the_job_however_they_are_named`, `test_a_commits_rows_in_memory_count_as_its_files`.

@@ -17,3 +17,5 @@ An overwrite from an old list of a table's files still removed a later commit's 
 **Test.** `test_a_list_is_stale_whatever_the_history_shows`, `test_a_list_is_stale_beside_an_input_that_is_not` and `test_a_list_of_imported_files_is_stale_once_they_are_replaced`. They replace a test that let a list leave out older files, which the new rule forbids.
 
 **Cost.** An overwrite from a list that leaves out files on purpose fails, and only after its job has run. Give the table and a filter. A list of outside files has all of an Iceberg target's data manifests read once.
+
+**Later.** These checks gave way to [one rule](../overwrite-from-the-table-itself.md): a table's files are refused before the job. What was open is a stated limit, which `test_files_outside_the_table_that_it_no_longer_has_replace_whatever_it_holds` shows.

@@ -15,3 +15,5 @@ An overwrite from a list of a table's files brought back rows that a delete file
 **Cost.** Delete files are read once more, only for a table that has them. deltalake gives all of a table's vectors or none.
 
 **Tests.** `test_a_list_does_not_undo_a_delete_that_left_its_files`, `test_an_equality_delete_counts_only_for_older_files`.
+
+**Later.** These checks gave way to [one rule](../overwrite-from-the-table-itself.md): a table's files are refused before the job. `files()` and `dataset()` keep their check.

@@ -17,3 +17,5 @@ We first demanded the same paths in both cases. That would fail a table that is 
 **Cost.** Every overwrite from a path reads all of an Iceberg target's data manifests once, or version 0 of a Delta target. To go back to the file on purpose, empty the table first. That is also needed once if the last commit has no such record, as those of 08eb69c1.
 
 **Test.** `test_a_table_is_remade_from_its_imported_source_until_another_writer_commits` and `test_the_path_of_an_imported_file_replaces_no_rows_of_another_job`.
+
+**Later.** These checks gave way to [one rule](../overwrite-from-the-table-itself.md): a table's files are refused before the job. A file that has left the table, and lies outside it, is an input like any other.

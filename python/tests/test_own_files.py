@@ -1,35 +1,155 @@
-"""A table's own files, or an older object for it, give its rows whole or not at all."""
+"""An overwrite takes a table's own rows only from the table itself."""
 
+import glob
+import os
+import threading
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
-from lakes import Delta, Iceberg
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
-from pyiceberg.typedef import Record
+from deltalake import write_deltalake
+from lakes import Delta, Iceberg, by_k
 from pyiceberg.types import LongType
 
 import lockstep
 
 SMALL = {"workers": 1, "no_namespaces": True}
 ROWS = pa.table({"k": [1, 2, 3, 4], "site": ["Rome", "New York", None, "a+b"]})
+OTHER = pa.table({"k": [5], "site": ["Oslo"]})
+both = pytest.mark.parametrize("lake", [Delta(), Iceberg()], ids=["delta", "iceberg"])
 
 
 def copy(table, out, **keywords):
     return lockstep.sql("SELECT * FROM t", tables={"t": table}, out=out, **SMALL, **keywords)
 
 
+def refuses(lake, table, mode="overwrite"):
+    version, jobs = lake.version(), glob.glob("**/lockstep-*", recursive=True)
+    with pytest.raises(lockstep.Refused, match="belongs to the .* give the table itself"):
+        copy(table, lake.load(), mode=mode)
+    assert (lake.version(), glob.glob("**/lockstep-*", recursive=True)) == (version, jobs)
+
+
+def links(files):
+    os.mkdir("links")
+    for number, file in enumerate(files):
+        os.symlink(file, f"links/{number}.parquet")
+    return "links"
+
+
+def list_file(files):
+    Path("list").write_text("".join(f" {os.path.relpath(file)}\r\n" for file in files))
+    return "@list"
+
+
+def pipe(files):
+    os.mkfifo("pipe")
+    threading.Thread(target=Path("pipe").write_text, args=["\n".join(files)], daemon=True).start()
+    return "@pipe"
+
+
+NAMINGS = {
+    "list": list,
+    "iterator": iter,
+    "one file": min,
+    "one Path": lambda files: Path(min(files)),
+    "URL": lambda files: f"file://{min(files)}",
+    "glob": lambda files: f"{os.path.dirname(min(files))}/*.parquet",
+    "dataset": pyarrow.dataset.dataset,
+    "list file": list_file,
+    "pipe": pipe,
+    "directory of links": links,
+    "glob of links": lambda files: f"{links(files)}/*.parquet",
+    "list of links": lambda files: glob.glob(f"{links(files)}/*"),
+}
+
+
+@both
+@pytest.mark.parametrize("naming", NAMINGS)
+@pytest.mark.parametrize("are_live", [True, False])
+def test_a_tables_files_are_refused_before_the_job_however_they_are_named(lake, naming, are_live):
+    lake.create(ROWS.schema)
+    lake.append(ROWS)
+    files = lake.files()
+    if not are_live:
+        lake.load().delete()
+        lake.append(OTHER)
+    refuses(lake, NAMINGS[naming](files))
+
+
+@both
 @pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
-def test_files_that_lack_their_partition_column_do_not_replace_their_table(mode):
-    lake = Delta()
+def test_they_are_refused_beside_the_table_itself_and_in_a_dry_run(lake, mode):
     lake.create(ROWS.schema, ["site"])
-    lake.append(ROWS.take([0, 2]))
-    with pytest.raises(lockstep.Failed, match="without its partition column 'site'"):
-        copy(pyarrow.dataset.dataset(lake.files()), lake.load(), mode=mode)
-    copy(lake.files(), lake.load(), mode=mode)
-    assert sorted(lake.read().to_pylist(), key=str) == ROWS.take([0, 2]).to_pylist()
+    lake.append(ROWS)
+    for call in lockstep.join, lockstep.dry_run:
+        with pytest.raises(lockstep.Refused, match="give the table itself"):
+            call(lake.load(), lake.files()[:1], on="k", how="anti", out=lake.load(), mode=mode, **SMALL)
+    copy(lake.load(), lake.load(), mode=mode)
+    assert by_k(lake.read()) == by_k(ROWS)
+
+
+@both
+def test_they_may_be_appended(lake):
+    lake.create(ROWS.schema)
+    lake.append(OTHER)
+    copy(lake.files(), lake.load(), mode="append")
+    assert by_k(lake.read()) == 2 * by_k(OTHER)
+
+
+def test_a_commits_rows_in_memory_count_as_its_files():
+    lake, rows = Iceberg(), pa.table({"k": [1, 2], "info.dp": [10, 20]})
+    dataset = copy(rows, lake.create(rows.schema)).dataset()
+    lake.load().delete("k = 2")
+    refuses(lake, dataset)
+    refuses(lake, dataset.filter(pyarrow.dataset.field("k") > 0))
+
+
+@pytest.fixture
+def importer():
+    os.mkdir("source")
+    pq.write_table(ROWS, "source/a.parquet")
+    Iceberg().create(ROWS.schema).add_files([os.path.abspath("source/a.parquet")])
+    return Iceberg()
+
+
+@pytest.mark.parametrize("source", ["source/a.parquet", "source", "s*/{a,b}.parquet", ["source/a.parquet"]], ids=str)
+def test_a_table_is_remade_from_files_that_it_has_imported_once_it_is_emptied(importer, source):
+    refuses(importer, source)
+    importer.load().delete()
+    for _ in range(2):
+        copy(source, importer.load(), mode="overwrite")
+        assert by_k(importer.read()) == by_k(ROWS)
+
+
+def test_files_outside_the_table_that_it_no_longer_has_replace_whatever_it_holds(importer):
+    """A limit that docs/python.md states."""
+    old_list = importer.files()
+    importer.load().overwrite(OTHER)
+    replaced = importer.version()
+    copy(old_list, importer.load(), mode="overwrite")
+    assert by_k(importer.read()) == by_k(ROWS)
+    importer.restore(replaced)
+    assert by_k(importer.read()) == by_k(OTHER)
+
+
+@pytest.mark.parametrize("source", ["delta/_staging/tonight.parquet", "delta/.staging/tonight.parquet", "delta2"])
+def test_a_hidden_folder_in_a_tables_directory_and_one_beside_it_are_the_users(source):
+    write_deltalake("delta", OTHER)
+    for folder in "delta/_staging", "delta/.staging", "delta2":
+        os.mkdir(folder)
+        pq.write_table(ROWS, f"{folder}/tonight.parquet")
+    copy(source, "delta", mode="overwrite")
+    assert by_k(Delta().read()) == by_k(ROWS)
+
+
+def test_another_table_in_its_directory_may_be_given_by_its_path():
+    write_deltalake("delta", OTHER)
+    write_deltalake("delta/next", ROWS)
+    copy("delta/next", "delta", mode="overwrite")
+    assert by_k(Delta().read()) == by_k(ROWS)
 
 
 def test_an_iceberg_table_is_not_overwritten_by_names_that_have_moved():
@@ -49,51 +169,4 @@ def test_an_iceberg_table_is_not_overwritten_by_names_that_have_moved():
 def test_a_list_of_iceberg_files_may_have_a_space_or_a_null_in_a_partition():
     lake = Iceberg()
     lake.create(ROWS.schema, ["site"]).append(ROWS)
-    assert copy(lake.files(), "out").dataset().to_table().sort_by("k").to_pylist() == ROWS.to_pylist()
-
-
-def test_new_rows_do_not_hide_that_the_old_have_lost_their_partition():
-    lake = Delta()
-    lake.create(ROWS.schema, ["site"])
-    lake.append(ROWS[:1])
-    with pytest.raises(lockstep.Failed, match="without its partition column 'site'"):
-        lockstep.join(
-            pyarrow.dataset.dataset(lake.files()), ROWS[1:2], on="k", how="full", out=lake.load(), mode="overwrite", **SMALL
-        )
-    tables = {"old": lake.files(), "new": ROWS[1:]}
-    lockstep.sql("SELECT * FROM old UNION ALL SELECT * FROM new", tables=tables, out=lake.load(), mode="overwrite", **SMALL)
-    assert sorted(lake.read().to_pylist(), key=str) == ROWS.to_pylist()
-
-
-@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
-def test_imported_files_that_lack_their_partition_column_do_not_replace_their_iceberg_table(mode):
-    lake, path = Iceberg(), Path("hive.parquet").absolute()
-    pq.write_table(ROWS[:1].drop_columns("site"), path)
-    table = lake.create(ROWS.schema, ["site"])
-    file = DataFile.from_args(
-        content=DataFileContent.DATA,
-        file_path=str(path),
-        file_format=FileFormat.PARQUET,
-        partition=Record("Rome"),
-        record_count=1,
-        file_size_in_bytes=path.stat().st_size,
-    )
-    file.spec_id = table.spec().spec_id
-    with table.transaction() as change:
-        change.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
-        with change.update_snapshot().fast_append() as append:
-            append.append_data_file(file)
-    with pytest.raises(lockstep.Failed, match="without its partition column 'site'"):
-        copy(pyarrow.dataset.dataset(lake.files()), lake.load(), mode=mode)
-    copy(lake.load(), lake.load(), mode=mode)
-    assert lake.read().to_pylist() == ROWS[:1].to_pylist()
-
-
-@pytest.mark.parametrize("name", ["score", "s.score"])
-def test_an_iceberg_table_is_not_overwritten_from_files_whose_names_have_moved(name):
-    lake, rows = Iceberg(), pa.table({"score": [10], "s": [{"score": 20}]})
-    lake.create(rows.schema).append(rows)
-    lake.load().update_schema().rename_column(name, "old").commit()
-    lake.load().update_schema().add_column(tuple(name.split(".")), LongType()).commit()
-    with pytest.raises(lockstep.Refused, match=f"whose '{name}' is another column"):
-        copy(lake.files(), lake.load(), mode="overwrite")
+    assert by_k(copy(lake.files(), "out").dataset().to_table()) == by_k(ROWS)

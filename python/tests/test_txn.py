@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -179,158 +178,6 @@ def test_a_table_is_not_overwritten_from_a_stale_reading_of_itself(lake, at_the_
     assert held(lake) == [-1, 0, 1]
 
 
-def linked(files):
-    os.mkdir(directory := f"links{len(files)}")
-    for number, file in enumerate(files):
-        os.symlink(file, f"{directory}/{number}.parquet")
-    return glob.glob(f"{directory}/*")
-
-
-def in_a_list_file(files):
-    Path("list").write_text("".join(f" {os.path.relpath(file)}\r\n" for file in files))
-    return "@list"
-
-
-@pytest.mark.parametrize("name", [list, iter, linked, in_a_list_file, pyarrow.dataset.dataset])
-def test_a_table_is_not_overwritten_from_a_stale_list_of_its_files(lake, at_the_commit, name):
-    lake.append(ROWS)
-    at_the_commit(lambda commit: (lake.append(OTHER), commit()))
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        call(lake, left=name(lake.files()), how="left", left_where="k < 2", mode="overwrite")
-    call(lake, left=name(lake.files()), how="left", left_where="k < 2", mode="overwrite")
-    assert held(lake) == [-1, 0, 1]
-
-
-@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
-def test_a_list_that_was_stale_before_the_call_replaces_nothing(lake, mode):
-    lake.append(ROWS)
-    stale = lake.files()
-    for change in lambda: lake.append(OTHER), lambda: lake.load().delete("k >= 0"):
-        change()
-        with pytest.raises(lockstep.Failed, match="has changed since"):
-            call(lake, left=stale, mode=mode)
-    assert held(lake) == [-1]
-
-
-@pytest.mark.parametrize("name", ["links1", "links1/*.parquet"])
-def test_a_directory_of_links_is_a_list_too(keys, name):
-    lake = Iceberg()
-    lake.create(ROWS.schema).append(ROWS)
-    linked(lake.files())
-    lake.append(OTHER)
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        call(lake, left=name, mode="overwrite")
-
-
-@pytest.mark.parametrize("how", ["forgotten", "rolled back", "emptied and restored"])
-def test_a_list_is_stale_whatever_the_history_shows(lake, how):
-    lake.append(ROWS)
-    first = lake.version()
-    if how == "rolled back":
-        call(lake, txn=None, mode="overwrite")
-    stale = lake.files()
-    if how == "rolled back":
-        lake.restore(first)
-    lake.append(OTHER)
-    if how == "emptied and restored":
-        full = lake.version()
-        lake.load().delete()
-        lake.restore(full)
-    else:
-        lake.forget_history()
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        call(lake, left=stale, mode="overwrite")
-    assert held(lake) == [-1, *ONCE]
-
-
-@pytest.mark.parametrize("fresh", ["load", "files"])
-def test_a_list_is_stale_beside_an_input_that_is_not(lake, fresh):
-    lake.append(ROWS)
-    stale = lake.files()
-    lake.append(OTHER)
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        lockstep.join(stale, getattr(lake, fresh)(), on="k", out=lake.load(), mode="overwrite", workers=1, no_namespaces=True)
-
-
-def test_a_list_of_imported_files_is_stale_once_they_are_replaced(keys):
-    pq.write_table(ROWS, keys)
-    lake = Iceberg()
-    lake.create(ROWS.schema).add_files([os.path.abspath(keys)])
-    stale = lake.files()
-    lake.load().overwrite(OTHER)
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        call(lake, left=stale, mode="overwrite")
-    assert held(lake) == [-1]
-
-
-@pytest.mark.parametrize("source", ["source/a.parquet", "source", "source/*.parquet"])
-def test_a_table_is_remade_from_its_imported_source_until_another_writer_commits(keys, source):
-    pq.write_table(ROWS, keys)
-    os.mkdir("source")
-    pq.write_table(ROWS, "source/a.parquet")
-    lake = Iceberg()
-    lake.create(ROWS.schema).add_files([os.path.abspath("source/a.parquet")])
-    for _ in range(2):
-        call(lake, left=source, txn=None, mode="overwrite")
-    assert held(lake) == ONCE
-    lake.load().overwrite(OTHER)
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        call(lake, left=source, txn=None, mode="overwrite")
-    lake.load().delete()
-    call(lake, left=source, mode="overwrite")
-    assert held(lake) == ONCE
-
-
-@pytest.mark.parametrize("mode", ["overwrite", "append"])
-def test_the_path_of_an_imported_file_replaces_no_rows_of_another_job(keys, mode):
-    pq.write_table(ROWS, keys)
-    lake = Iceberg()
-    lake.create(ROWS.schema).add_files([os.path.abspath(keys)])
-    if mode == "append":  # These only make the table from its source, each in its own way.
-        for left in "keys.parquet", "keys.parquet", ROWS.slice(0, 2):
-            call(lake, left=left, txn=None, mode="overwrite")
-    right = keys if mode == "append" else lake.files()
-    lockstep.join(ROWS.slice(0, 1), right, on="k", out=lake.load(), mode=mode, workers=2, no_namespaces=True)
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        call(lake, mode="overwrite")
-
-
-@pytest.fixture
-def importer(keys):
-    pq.write_table(ROWS, keys)
-    Iceberg().create(ROWS.schema).add_files([os.path.abspath(keys)])
-    return Iceberg()
-
-
-@pytest.mark.parametrize("given", ["table", "list", "path"])
-def test_a_source_replaces_no_job_that_also_read_another_writers_rows(importer, given):
-    call(importer, txn=None, mode="overwrite")
-    pq.write_table(OTHER, "other.parquet")
-    importer.load().add_files([os.path.abspath("other.parquet")])
-    left = {"table": importer.load(), "list": importer.files(), "path": "other.parquet"}[given]
-    if given == "path":
-        importer.load().delete("k >= 0")
-    call(importer, left=left, how="left", txn=None, mode="overwrite")
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        call(importer, mode="overwrite")
-    assert -1 in held(importer)
-
-
-def test_a_table_is_remade_from_its_source_and_each_nights_file(importer):
-    for night in range(3):
-        pq.write_table(ROWS.slice(night, 1), f"{night}.parquet")
-        call(importer, left=f"{night}.parquet", txn=None, mode="overwrite")
-        assert held(importer) == [night]
-
-
-@pytest.mark.xfail(strict=True, raises=lockstep.Failed)
-def test_gap_for_a_table_that_an_earlier_release_made_from_its_source(importer, monkeypatch):
-    with monkeypatch.context() as earlier:
-        earlier.setattr(_target.Reading, "origin", lambda *_: None)
-        call(importer, txn=None, mode="overwrite")
-    call(importer, mode="overwrite")
-
-
 @pytest.mark.parametrize("verb", ["join", "sql"])
 def test_a_corrected_txn_reads_its_pipe_once(lake, verb):
     with pytest.raises(lockstep.Failed):
@@ -347,30 +194,6 @@ def test_a_corrected_txn_reads_its_pipe_once(lake, verb):
     assert held(lake) == ONCE
 
 
-def test_a_list_in_a_pipe_is_judged_as_any_other(lake):
-    def overwrite(files, pipe):
-        os.mkfifo(pipe)
-        threading.Thread(target=Path(pipe).write_text, args=["\n".join(files)], daemon=True).start()
-        call(lake, left=f"@{pipe}", txn=None, mode="overwrite")
-
-    lake.append(ROWS)
-    stale = lake.files()
-    lake.append(OTHER)
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        overwrite(stale, "stale")
-    overwrite(lake.files(), "fresh")
-    assert held(lake) == ONCE
-
-
-@pytest.mark.xfail(strict=True, raises=lockstep.Failed)
-def test_gap_for_a_fresh_list_of_older_files_beside_their_table(lake):
-    lake.append(ROWS)
-    older = lake.files()
-    lake.append(OTHER)
-    chosen = [file for file in lake.files() if file in older]
-    lockstep.join(lake.load(), chosen, on="k", how="anti", out=lake.load(), mode="overwrite", workers=1, no_namespaces=True)
-
-
 def test_the_next_commit_to_iceberg_remembers_a_rollback(keys):
     lake = Iceberg()
     lake.create(ROWS.schema)
@@ -385,17 +208,6 @@ def test_the_next_commit_to_iceberg_remembers_a_rollback(keys):
         call(lake)
 
 
-@pytest.mark.parametrize("old", ["table", "list"])
-def test_a_table_is_overwritten_from_its_newest_files_and_the_rest(lake, old):
-    lake.append(ROWS)
-    older = lake.files()
-    lake.append(OTHER)
-    tables = {"t": lake.load() if old == "table" else older, "n": sorted(set(lake.files()) - set(older))}
-    query = "SELECT k FROM t ANTI JOIN n USING (k) UNION ALL SELECT k - 1 FROM n"
-    lockstep.sql(query, tables=tables, out=lake.load(), mode="overwrite", workers=1, no_namespaces=True)
-    assert held(lake) == [-2, *ONCE]
-
-
 def test_a_table_that_was_created_anew_has_changed(keys):
     lake = Delta()
     lake.create(ROWS.schema)
@@ -406,27 +218,6 @@ def test_a_table_that_was_created_anew_has_changed(keys):
     with pytest.raises(lockstep.Failed, match="has changed since"):
         call(lake, left=old, mode="overwrite")
     assert held(lake) == [-1]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_gap_for_a_list_of_imported_files_that_the_table_has_forgotten(keys):
-    pq.write_table(ROWS, keys)
-    lake = Iceberg()
-    lake.create(ROWS.schema).add_files([os.path.abspath(keys)])
-    stale = lake.files()
-    lake.load().overwrite(OTHER)
-    lake.forget_history()
-    with pytest.raises(lockstep.Failed, match="has changed since"):
-        call(lake, left=stale, mode="overwrite")
-
-
-def test_a_partition_is_replaced_from_its_own_files_and_anothers(keys):
-    lake, rows = Iceberg(), pa.table({"k": [1, 2, 2, 3], "day": ["a", "a", "b", "c"]})
-    lake.create(rows.schema, ["day"]).append(rows)
-    tables = {day: lake.files(f"day = '{day}'") for day in "ab"}
-    query = "SELECT a.k, a.day FROM a JOIN b ON a.k = b.k"
-    lockstep.sql(query, tables=tables, out=lake.load(), mode="replace-partitions", workers=1, no_namespaces=True)
-    assert held(lake) == [2, 2, 3]
 
 
 @pytest.mark.parametrize("pattern", ["*/monday.parquet", "{site,other}/*.parquet", "[r-t]it?"])
@@ -456,7 +247,7 @@ def test_a_glob_beside_a_table_does_not_read_it(lake, at_the_commit, pattern):
 @pytest.mark.parametrize("root", ["s3://bucket", "/nowhere"])
 def test_a_glob_names_what_it_does_for_the_command(root, pattern, named):
     files = [f"{root}/{name}" for name in ("a/x", "a/b/x", "ab/x", ",/x", "*")]
-    assert Named(f"{root}/{pattern}").among(sorted(files)) == {f"{root}/{name}" for name in named.split()}
+    assert Named.by(f"{root}/{pattern}").among(sorted(files)) == {f"{root}/{name}" for name in named.split()}
 
 
 def test_a_table_is_overwritten_from_another_in_its_directory(keys):

@@ -14,7 +14,7 @@ from pyiceberg.manifest import DataFileContent
 from pyiceberg.table import DataScan
 
 import lockstep
-from lockstep import _delta, _iceberg, _schema, _tables
+from lockstep import _delta, _iceberg, _schema
 
 ROWS, OTHER = pa.table({"k": [1, 2, 3]}), pa.table({"k": [-1]})
 both = pytest.mark.parametrize("lake", [Delta(), Iceberg()], ids=["delta", "iceberg"])
@@ -92,9 +92,9 @@ def test_a_list_does_not_undo_a_delete_that_left_its_files(lake):
     with pytest.raises(lockstep.Error, match="read the table itself"):
         write(ROWS, lake.load(), txn="cut").dataset()
     for stale in listed, pyarrow.dataset.dataset(listed):
-        with pytest.raises(lockstep.Failed, match="has deleted"):
+        with pytest.raises(lockstep.Refused, match="give the table itself"):
             write(stale, lake.load(), mode="overwrite")
-    write(_tables.argument(lake.load(), Path("list")), lake.load(), mode="overwrite")
+    write(lake.load(), lake.load(), mode="overwrite")
     assert held(lake) == [-1, 1, 3]
 
 
@@ -102,8 +102,6 @@ def test_an_equality_delete_counts_only_for_older_files():
     lake = Iceberg()
     listed = write(ROWS, lake.create(ROWS.schema), txn="older").files()
     test_iceberg.delete_rows(lake.load(), "deletes.parquet", listed, [0], DataFileContent.EQUALITY_DELETES)
-    with pytest.raises(lockstep.Failed, match="has deleted"):
-        write(listed, lake.load(), mode="overwrite")
     with pytest.raises(lockstep.Error, match="read the table itself"):
         write(ROWS, lake.load(), txn="older").files()
     assert write(OTHER, lake.load()).dataset().count_rows() == 1

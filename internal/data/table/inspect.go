@@ -98,11 +98,6 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(l.Source.Unreadable)) {
-		if field := t.Schema.Find(name); field >= 0 {
-			t.Columns[field].conflict = errors.New(l.Source.Unreadable[name])
-		}
-	}
 
 	t.Files = make([]DataFile, 0, len(files))
 	for i, f := range files {

@@ -39,8 +39,6 @@ type Source struct {
 	// List takes the place of URL. Each line is a URL, and then a tab and
 	// name=value for each partition column, and perhaps deletedMark. The first may be that of columnsMark or schemaMark.
 	List []string
-	// Unreadable says, by name, why a job must not read a column, if the table has it.
-	Unreadable map[string]string `json:",omitempty"`
 }
 
 func (s Source) String() string {

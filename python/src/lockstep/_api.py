@@ -32,8 +32,7 @@ Out: TypeAlias = Union[Location, "deltalake.DeltaTable", "pyiceberg.table.Table"
 Mode: TypeAlias = Literal["append", "overwrite", "replace-partitions"]
 Flag: TypeAlias = Location | float | Sequence[str] | None
 # Is given each input, and a function that lists it. Returns what that does, which is the command's argument.
-# It returns the command's argument for an input, and why the job must not read some of its columns.
-Observer: TypeAlias = Callable[[Table, Callable[[], str]], tuple[str, dict[str, str]]]
+Observer: TypeAlias = Callable[[Table, Callable[[], str]], str]
 
 EXIT_REFUSED = 2
 
@@ -185,12 +184,8 @@ def _repeatable(arguments: Collection[Any]) -> list[Any]:
     return [read.get(id(one)) or one for one in arguments]  # One that was used up is refused for that.
 
 
-def _ignore(table: Table, argument: Callable[[], str]) -> tuple[str, dict[str, str]]:
-    return argument(), {}
-
-
-def _forbid(unreadable: Mapping[str, Mapping[str, str]]) -> list[str]:
-    return [f"--unreadable={json.dumps(unreadable)}"] if any(unreadable.values()) else []
+def _ignore(table: Table, argument: Callable[[], str]) -> str:
+    return argument()
 
 
 def _deliver(
@@ -322,11 +317,10 @@ def _run(
         is_read_here = verb == "verify" and not flags.get("workers")  # The output may then be read-only.
         stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]), read_pipe)
         inputs: dict[str, str] = {}
-        unreadable: dict[str, dict[str, str]] = {}
         for side, table in ("left", left), ("right", right):
-            inputs[side], unreadable[side] = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, side)))
+            inputs[side] = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, side)))
         arguments = _spell_all({**inputs, "on": keys, **flags})
-        outcome = _command.run([verb, *arguments, *_forbid(unreadable), *stage.arguments()], progress, given)
+        outcome = _command.run([verb, *arguments, *stage.arguments()], progress, given)
     _tables.check_none_was_hidden(inputs.values(), outcome.reason)
     return outcome
 
@@ -345,14 +339,13 @@ def _run_sql(
         file.write_bytes(query.encode(errors="surrogatepass"))
         arguments, inputs = _spell_all(flags | {"file": file}), []
         stage = Stage(Path(scratch, "staged"), _text(flags["out"]), read_pipe)
-        unreadable: dict[str, dict[str, str]] = {}
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")
-            argument, unreadable[name] = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, str(number))))
+            argument = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, str(number))))
             inputs.append(argument)
             arguments.append(f"--table={name}={argument}")
-        outcome = _command.run(["sql", *arguments, *_forbid(unreadable), *stage.arguments()], progress, given)
+        outcome = _command.run(["sql", *arguments, *stage.arguments()], progress, given)
     _tables.check_none_was_hidden(inputs, outcome.reason)
     return outcome
 

@@ -27,9 +27,8 @@ def at(positions: Iterable[pa.ChunkedArray], rows: int, url: str) -> str:
     return _field(bytes(bitmap))
 
 
-def bits(field: str) -> int:
-    """Returns a field's rows, with the first in the lowest bit."""
-    return int.from_bytes(zlib.decompress(base64.b64decode(field.removeprefix("#deleted="))), "little")
+def has_rows(field: str) -> bool:
+    return field != _field(b"")
 
 
 def _field(bitmap: bytes) -> str:

@@ -24,8 +24,7 @@ from lockstep import _credentials, _deleted, _delta, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Error, Refused
 from lockstep._named import canonical
-from lockstep._reading import Reading
-from lockstep._target import ORIGIN, Conflict, Partition, Shape
+from lockstep._target import Conflict, Partition, Shape
 from lockstep._written import Column, Leaf, Written
 
 # Features that ask nothing of a writer of whole files, or whose use is checked here.
@@ -103,9 +102,6 @@ class DeltaTarget:
     def log(self) -> str:
         return f"{self.root}/_delta_log"
 
-    def aliases(self) -> dict[int, list[str]]:
-        return {}
-
     def rows_of(self, txn: str) -> int | None:
         return self._table.transaction_version(_application(txn))
 
@@ -146,16 +142,6 @@ class DeltaTarget:
 
     def _files_at(self, version: int) -> list[str] | None:
         return None if (table := self._at(version)) is None else sorted(map(self._url, _paths(table)))
-
-    def newest_files(self) -> list[str]:
-        before = self._files_at(self.version() - 1) if self.version() else None
-        return list(set(self.files()).difference(before or []))
-
-    def imported_files(self) -> list[str]:
-        return self._files_at(0) or []  # A table takes them in when it is made as a clone.
-
-    def origins(self) -> list[str]:
-        return [commit[ORIGIN] for commit in self._table.history() if ORIGIN in commit]
 
     def undo(self, before: int) -> bool:
         if self.version() != before + 1:
@@ -206,12 +192,12 @@ class DeltaTarget:
             form, parts = "map", [("key", kind["keyType"], False), ("value", kind["valueType"], kind["valueContainsNull"])]
         return Column(name, name, 0, form, not nullable, [self._column(*part, is_mapped) for part in parts])
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, reading: Reading) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, has_its_rows: bool) -> None:
         table, now = self._table, int(time.time() * 1000)
         metadata, version = table.metadata(), table.version()
         by = self._partition_columns(mode)
         indexed = int(metadata.configuration.get("delta.dataSkippingNumIndexedCols", INDEXED_COLUMNS))
-        kept = self._without_a_zone(files, by) if reading.has_its_rows else {}
+        kept = self._without_a_zone(files, by) if has_its_rows else {}
         added = []
         for file in files:
             values = {c.stored: kept.get((c.name, value), value) for c, value in zip(by, _partition(file, by), strict=True)}
@@ -228,7 +214,6 @@ class DeltaTarget:
         # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
         recorded = [] if txn is None else [Transaction(_application(txn), sum(file.rows for file in files), NEVER_EXPIRES)]
         properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
-        properties.custom_metadata = {ORIGIN: origin} if (origin := reading.origin(files)) else None
         try:
             table.create_write_transaction(
                 [*added, *removed], how, table.schema(), metadata.partition_columns, filters, commit_properties=properties
@@ -263,13 +248,6 @@ class DeltaTarget:
     def _partition_columns(self, mode: Mode) -> list[Column]:
         columns = {column.name: column for column in self.shape(mode).columns}
         return [columns[name] for name in self._table.metadata().partition_columns]
-
-    def replaced_by(self, files: Sequence[Written], mode: Mode) -> list[str]:
-        if mode == "overwrite":
-            return self.files()
-        by = self._partition_columns(mode)
-        partitions = {_partition(file, by) for file in files}
-        return [self._url(file["path"]) for file, values in self._partitioned(by) if values in partitions]
 
     def _partitioned(self, by: Sequence[Column]) -> list[tuple[dict[str, Any], tuple[str | None, ...]]]:
         return [(file, tuple(_spell(column, file["partition"][column.name]) for column in by)) for file in self._live()]
@@ -317,12 +295,12 @@ class DeltaTarget:
     def files(self) -> list[str]:
         return list(map(self._url, _paths(self._table)))
 
-    def deleted_rows(self, urls: Iterable[str]) -> dict[str, int]:
+    def has_deleted_rows(self, urls: Iterable[str]) -> bool:
         wanted, live = set(urls), {self._url(file["path"]): file for file in self._live()}
         if not any(live[url].get("deletion_vector", True) for url in wanted):  # An older deltalake does not say.
-            return {}
+            return False
         fields = _delta.deletion_vectors(self._table, self.name, pa.table(self._table.get_add_actions()), set(live))
-        return {url: rows for url in wanted & fields.keys() if (rows := _deleted.bits(fields[url]))}
+        return any(_deleted.has_rows(fields[url]) for url in wanted & fields.keys())
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
         # deltalake's own refuses a table that allows deletion vectors, and cannot be the next job's input.

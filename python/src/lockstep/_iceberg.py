@@ -2,7 +2,6 @@
 
 import copy
 import zlib
-from collections import defaultdict
 from collections.abc import Sequence
 from datetime import date, datetime, time
 from decimal import Decimal
@@ -36,7 +35,6 @@ TYPES = {name: name for name in ("boolean", "float", "double", "string", "binary
     "timestamptz_ns": "timestamp_ns",
 }
 COMPACT = "compact it with rewrite_data_files"
-ANY_ROW = -1  # It has every bit.
 
 
 def lines(table: Table) -> list[str]:
@@ -180,27 +178,26 @@ def _positions(table: Table, name: str, deletes: DataFile) -> dict[str, pa.Chunk
         raise unreadable(f"cannot read the delete file {deletes.file_path} of {name}", error) from error
 
 
-def deleted_rows(table: Table, name: str, urls: set[str]) -> dict[str, int]:
-    """Is `Target.deleted_rows`. It makes no scan, since an equality delete anywhere in the table would fail that."""
+def has_deleted_rows(table: Table, name: str, urls: set[str]) -> bool:
+    """Is `Target.has_deleted_rows`. It makes no scan, since an equality delete anywhere in the table would fail that."""
     manifests = snapshot.manifests(table.io) if (snapshot := table.current_snapshot()) else []
     if all(manifest.content == ManifestContent.DATA for manifest in manifests):
-        return {}
+        return False
     entries = [(one.sequence_number or 0, one.data_file) for each in manifests for one in each.fetch_manifest_entry(table.io)]
     # By partition, with all of them under the empty one, since deletes that have no partition are for the whole table.
-    wanted: dict[tuple[str, ...], dict[str, tuple[int, DataFile]]] = {}
+    wanted: dict[tuple[str, ...], dict[str, int]] = {}
     for number, file in sorted(entries, key=lambda entry: entry[0]):
         if _schema.url(file.file_path) in urls:
             for partition in (), tuple(_spelled(file)):
-                wanted.setdefault(partition, {})[file.file_path] = number, file
-    rows: defaultdict[str, int] = defaultdict(int)
+                wanted.setdefault(partition, {})[file.file_path] = number
     for number, deletes in entries:
         files = wanted.get(() if table.specs()[deletes.spec_id].is_unpartitioned() else tuple(_spelled(deletes)))
-        if not files or number < next(iter(files.values()))[0]:  # It is older than the oldest.
+        if not files or number < next(iter(files.values())):  # It is older than the oldest.
             continue
-        if deletes.content == DataFileContent.EQUALITY_DELETES:
-            rows.update({path: ANY_ROW for path, (added, _) in files.items() if added < number})
-        elif deletes.content == DataFileContent.POSITION_DELETES:
-            for path, positions in _positions(table, name, deletes).items():
-                if path in files and files[path][0] <= number:
-                    rows[path] |= _deleted.bits(_deleted.at([positions], files[path][1].record_count, path))
-    return {_schema.url(path): bits for path, bits in rows.items() if bits}
+        if deletes.content == DataFileContent.EQUALITY_DELETES and any(added < number for added in files.values()):
+            return True
+        if deletes.content == DataFileContent.POSITION_DELETES:
+            found = _positions(table, name, deletes)
+            if any(len(found[path]) and files[path] <= number for path in found.keys() & files.keys()):
+                return True
+    return False

@@ -4,7 +4,6 @@ import copy
 import json
 import re
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
 from typing import Any, cast
 
 import pyarrow as pa
@@ -26,8 +25,8 @@ from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedFie
 from lockstep import _iceberg, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Refused
-from lockstep._reading import Reading
-from lockstep._target import ORIGIN, Conflict, Partition, Shape
+from lockstep._named import RowsOfFiles
+from lockstep._target import Conflict, Partition, Shape
 from lockstep._written import Column, Written
 
 # pyiceberg writes no later one.
@@ -75,15 +74,6 @@ class IcebergTarget:
     def log(self) -> str:
         return _url(self._table.metadata_location)
 
-    def aliases(self) -> dict[int, list[str]]:
-        if (mapping := self._table.name_mapping()) is None:
-            return {}
-        mapped = list(mapping.root)
-        for one in mapped:
-            mapped.extend(one.fields)
-        names = {one.field_id: one.names for one in mapped}
-        return {field_id: names.get(field_id, []) for field_id in self._table.schema().field_ids}
-
     def rows_of(self, txn: str) -> int | None:
         rows = self._table.properties.get(f"{TXN}.{txn}")
         return None if rows is None else int(rows)
@@ -108,25 +98,6 @@ class IcebergTarget:
 
     def _ancestors(self) -> list[Snapshot]:
         return list(ancestors_of(self._table.current_snapshot(), self._table.metadata))
-
-    def newest_files(self) -> Iterator[str]:
-        for manifest in self._manifests():
-            if manifest.added_snapshot_id == self.version():
-                entries = manifest.fetch_manifest_entry(self._table.io)
-                yield from (_url(entry.data_file.file_path) for entry in entries if entry.snapshot_id == self.version())
-
-    def imported_files(self) -> Iterator[str]:
-        """A part of the history whose files are gone is forgotten, as if it had expired."""
-        manifests: dict[str, ManifestFile] = {}
-        for snapshot in self._table.snapshots():
-            with suppress(FileNotFoundError):
-                manifests |= {one.manifest_path: one for one in self._manifests(snapshot)}
-        for manifest in manifests.values():
-            with suppress(FileNotFoundError):
-                yield from (_url(entry.data_file.file_path) for entry in manifest.fetch_manifest_entry(self._table.io))
-
-    def origins(self) -> list[str]:
-        return [origin for one in self._table.snapshots() if one.summary and (origin := one.summary[ORIGIN])]
 
     def undo(self, before: int) -> bool:
         if (self._ancestors()[0].parent_snapshot_id or 0) != before:
@@ -154,15 +125,13 @@ class IcebergTarget:
     def _partition_fields(self) -> list[PartitionField]:
         return [field for field in self._table.spec().fields if not isinstance(field.transform, VoidTransform)]
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, reading: Reading) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, has_its_rows: bool) -> None:
         added = list(self._describe(files))
         if added and not any(self._table.io.new_input(file.file_path).exists() for file in added):
             raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
         removed = self._replaced(added, mode)
         with self._table.transaction() as transaction:
-            update = transaction.update_snapshot(
-                {key: value for key, value in {TXN: txn, ORIGIN: reading.origin(files)}.items() if value}
-            )
+            update = transaction.update_snapshot({TXN: txn} if txn else {})
             with update.overwrite() if removed else update.fast_append() as snapshot:
                 snapshot.schema = self._schema_for_partitions  # type: ignore[method-assign]
                 if removed:
@@ -184,9 +153,6 @@ class IcebergTarget:
         types = {number: earlier.find_type(number) for _, earlier in schemas for number in dropped & earlier.field_ids}
         added = (NestedField(number, f"_dropped_{number}", kind) for number, kind in types.items())
         return Schema(*schema.fields, *added, schema_id=schema.schema_id, identifier_field_ids=schema.identifier_field_ids)
-
-    def replaced_by(self, files: Sequence[Written], mode: Mode) -> list[str]:
-        return [_url(file.file_path) for file in self._replaced(list(self._describe(files)), mode)]
 
     def _replaced(self, added: Sequence[DataFile], mode: Mode) -> list[DataFile]:
         partitions = {file.partition for file in added}
@@ -226,9 +192,9 @@ class IcebergTarget:
             described.spec_id = spec.spec_id
             yield described
 
-    def _manifests(self, snapshot: Snapshot | None = None) -> list[ManifestFile]:
-        """Returns those that have live data files, by default in the current snapshot."""
-        snapshot = snapshot or self._table.current_snapshot()
+    def _manifests(self) -> list[ManifestFile]:
+        """Returns those that have live data files."""
+        snapshot = self._table.current_snapshot()
         manifests = snapshot.manifests(self._table.io) if snapshot else []
         return [
             one
@@ -242,8 +208,8 @@ class IcebergTarget:
     def files(self) -> list[str]:
         return [_url(file.file_path) for file in self._live()]
 
-    def deleted_rows(self, urls: Iterable[str]) -> dict[str, int]:
-        return _iceberg.deleted_rows(self._table, self.name, set(urls))
+    def has_deleted_rows(self, urls: Iterable[str]) -> bool:
+        return _iceberg.has_deleted_rows(self._table, self.name, set(urls))
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
         paths, filesystem = [_storage.split(url)[1] for url in urls], _storage.locate(self.root)[0]
@@ -255,11 +221,18 @@ class IcebergTarget:
         if schema == files.schema:
             return files
         columns = zip(files.to_table().columns, schema.types, strict=True)
-        return _Rows(pa.table([pa.chunked_array([part.view(t) for part in column.chunks], t) for column, t in columns], schema))
+        rows = _Rows(pa.table([pa.chunked_array([part.view(t) for part in column.chunks], t) for column, t in columns], schema))
+        rows.urls = urls
+        return rows
 
 
-class _Rows(pyarrow.dataset.InMemoryDataset):  # type: ignore[misc]
+class _Rows(pyarrow.dataset.InMemoryDataset, RowsOfFiles):  # type: ignore[misc]
     """A dataset of files cannot rename their columns. Like that, this can be the next job's input."""
+
+    def filter(self, expression: pyarrow.dataset.Expression) -> "_Rows":
+        rows: _Rows = super().filter(expression)
+        rows.urls = self.urls
+        return rows
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self.to_table().__arrow_c_stream__(requested_schema)

@@ -4,11 +4,11 @@ import glob
 import os
 import re
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from urllib.parse import unquote
+from typing import Self
 
-from lockstep import _deleted, _urls
+from lockstep import _urls
 
 WILDCARD = re.compile(r"[*?[{]")
 # An escaped character, a class, a ** that is a whole step, or any other character.
@@ -17,17 +17,22 @@ MEANINGS = {"**/": "(?:.*/)?", "**": ".*", "*": "[^/]*", "?": "[^/]", "{": "(?:"
 MEANINGS_IN_BRACES = MEANINGS | {",": "|", "}": ")"}
 
 
+class RowsOfFiles:
+    """Rows in memory that stand for the files that they were read from."""
+
+    urls: Sequence[str]
+
+
 class Named:
-    def __init__(self, argument: str) -> None:
-        self.name = canonical(argument)
-        self.is_list = argument.startswith("@")
-        lines = _listed(argument[1:]) if self.is_list else [[argument]]
-        self._has_schema = any(name in ("#schema", "#columns") for name, *_ in lines[:1])
-        self._values = {canonical(name): fields for name, *fields in lines if fields}
-        given = [name for name, *_ in lines if "/_lockstep/" not in name]  # That was in memory.
+    def __init__(self, names: Iterable[str]) -> None:
+        given = [name for name in names if "/_lockstep/" not in name]  # That was in memory.
         self._globs = [_split(name, found.start()) for name in given if (found := WILDCARD.search(name))]
         #: Each name as that of a file or a directory, and where the links lead that it takes in.
         self.paths = {canonical(path) for name in given for path in (name, *_links_in(name))}
+
+    @classmethod
+    def by(cls, argument: str) -> Self:
+        return cls(_listed(argument[1:]) if argument.startswith("@") else [argument])
 
     def among(self, files: Sequence[str]) -> set[str]:
         """Returns those that it names of some canonical files, which are sorted."""
@@ -37,16 +42,6 @@ class Named:
                 named.update(file for file in below if expression.fullmatch(file, len(root) + 1))
         return named
 
-    def left_out(self, file: str) -> int:
-        """Returns a bit for each row of a canonical file that its line marks as deleted."""
-        last = self._values.get(file, [""])[-1]
-        return _deleted.bits(last) if last.startswith("#deleted=") else 0
-
-    def gives(self, file: str, column: str) -> bool:
-        """Reports whether a canonical file's line or path has a value for a column."""
-        steps = self._values.get(file, []) + ([] if self._has_schema else file.split("/"))
-        return any(unquote(step).startswith(column + "=") for step in steps)
-
 
 def canonical(name: str) -> str:
     """Returns the same for every name of a file."""
@@ -54,12 +49,13 @@ def canonical(name: str) -> str:
     return re.sub("^s3a:", "s3:", url) if "://" in url else os.path.realpath(url)
 
 
-def _listed(list_file: str) -> list[list[str]]:
-    """Returns the fields of each line, of which the first is a name."""
+def _listed(list_file: str) -> list[str]:
+    """Returns the first field of each line."""
     if not os.path.isfile(list_file):  # The command refuses it.
         return []
     lines = os.fsdecode(Path(list_file).read_bytes()).removeprefix("\ufeff").split("\n")
-    return [fields for line in lines if (fields := [field.strip() for field in line.split("\t")])[0]]
+    names = (line.split("\t")[0].strip() for line in lines)
+    return [name for name in names if name not in ("", "#schema", "#columns")]
 
 
 def _links_in(name: str) -> Iterator[str]:

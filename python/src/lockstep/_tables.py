@@ -38,6 +38,13 @@ def argument(table: Table, list_file: Path) -> str:
     return f"@{list_file}"
 
 
+def has_a_log(table: object, argument: str) -> bool:
+    """Reports whether an input is a Delta or an Iceberg table. It is given what `argument` returned for it."""
+    if isinstance(table, str | os.PathLike):  # Only a Delta table's path becomes a list.
+        return argument.startswith("@") and not os.fspath(table).startswith("@")
+    return _is(table, "deltalake", "DeltaTable") or _is(table, "pyiceberg.table", "Table")
+
+
 def check_none_was_hidden(arguments: Iterable[str], reason: str | None) -> None:
     """Raises Failed if the command has refused a Delta table that it was given only because of an outage."""
     if reason and "is a Delta table" in reason and (hidden := next(filter(_is_delta, arguments), None)):

@@ -40,8 +40,6 @@ RESUME_SECONDS = 24 * 3600
 WAITS_FOR_ANOTHER_CALLER = 30, 60, 120, 240, 480, 960
 # Each that fails is taken by a caller with the same txn and another job.
 LOCATION_TRIES = 100
-# The key under which a commit records its origin.
-ORIGIN = "lockstep.origin"
 LOOK_FOR_ROWS = "look for its rows, and give a new txn if they are not there"
 
 
@@ -92,9 +90,6 @@ class Target(Protocol):
     def shape(self, mode: Mode) -> Shape:
         """Raises Refused if the table cannot be written so."""
 
-    def aliases(self) -> dict[int, list[str]]:
-        """Returns, by field id, a column's names in files without ids, unless that is just its stored name."""
-
     def rows_of(self, txn: str) -> int | None:
         """Returns None unless the table has a record of the txn. That outlives a rollback."""
 
@@ -104,14 +99,8 @@ class Target(Protocol):
     def is_undone(self, txn: str) -> bool:
         """Reports whether the table's history shows that it was rolled back to before a recorded txn."""
 
-    def replaced_by(self, files: Sequence[Written], mode: Mode) -> list[str]:
-        """Returns the files that a commit would remove."""
-
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, reading: Reading) -> None:
-        """Raises Conflict if another commit since this version matters."""
-
-    def origins(self) -> Iterable[str]:
-        """Returns those of the commits in its history: see `Reading.origin`."""
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, has_its_rows: bool) -> None:
+        """Raises Conflict if another commit since this version matters. `has_its_rows` says that the job read this table."""
 
     def undo(self, before: Any) -> bool:
         """Rolls the table back to a version, unless more than one commit has come since."""
@@ -121,14 +110,8 @@ class Target(Protocol):
 
     def files(self) -> list[str]: ...
 
-    def deleted_rows(self, urls: Iterable[str]) -> dict[str, int]:
-        """Returns those of some live files that have deleted rows, each with a bit for every row that may be one."""
-
-    def newest_files(self) -> Iterable[str]:
-        """Returns those that its last commit added, or more."""
-
-    def imported_files(self) -> Iterable[str]:
-        """Returns at least those that it remembers having taken in from elsewhere, live or not."""
+    def has_deleted_rows(self, urls: Iterable[str]) -> bool:
+        """Reports whether the table may have deleted rows of some live files."""
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset: ...
 
@@ -163,15 +146,15 @@ class Write:
         self._prefix = _prefix(target, f"{target.identity}\n{name}")
         self._old_prefix = _prefix(target, name)  # Release 08eb69c1 put the txn's files there.
 
-    def note_input(self, table: object, argument: Callable[[], str]) -> tuple[str, dict[str, str]]:
-        return (argument(), {}) if self._mode == "append" else self._reading.note(table, argument, self.target.shape(self._mode))
+    def note_input(self, table: object, argument: Callable[[], str]) -> str:
+        return argument() if self._mode == "append" else self._reading.note(table, argument)
 
     def files(self, rows: int) -> list[str]:
         """Returns all the files of the commit, which had so many rows, or raises."""
         files = self._live_files()
         if sum(_storage.read_each(files, "the footer", lambda _, file: file.metadata.num_rows, "ns")) != rows:
             raise Error(f"later commits to {self.target.name} have rewritten or removed files of this one: read the table itself")
-        if self.target.deleted_rows(files):
+        if self.target.has_deleted_rows(files):
             raise Error(f"later commits to {self.target.name} have deleted rows of this one: read the table itself")
         return files
 
@@ -290,14 +273,12 @@ class Write:
                 break
             if target.shape(self._mode) != shape:
                 raise Failed(f"the columns or partitions of {target.name} changed during the job, so nothing was committed")
-            if self._mode != "append":
-                self._reading.check(lambda: target.replaced_by(files, self._mode))
-                self._reading.check_columns(files)
+            self._reading.check_unchanged()
             if missing := self._missing(urls):
                 raise Failed(f"{min(missing)} is gone, as after a vacuum, so nothing was committed: call again")
             before = target.version()
             try:
-                target.commit(files, self._mode, self._txn, self._reading)
+                target.commit(files, self._mode, self._txn, self._reading.has_its_rows)
                 break
             except Conflict:
                 time.sleep(random.uniform(0, min(0.01 * 2**tries, LONGEST_PAUSE_SECONDS)))

@@ -37,8 +37,6 @@ type Args struct {
 	// Into, unless empty, describes a Delta or an Iceberg table, whose columns, types and partitions the files are to have.
 	// The Python package sets it, and commits the files. See journal/commit-to-tables.md.
 	Into string `json:"into,omitempty"`
-	// Unreadable says, for "left" and "right" and by column, why the job is refused if it reads that. The Python package sets it with Into.
-	Unreadable map[string]map[string]string `json:"unreadable,omitempty"`
 	// Plan says how the rows of the two tables meet.
 	Plan PlanKind `json:"plan,omitempty"`
 	// Codec compresses the output: snappy, zstd or none. Empty means CodecAuto.

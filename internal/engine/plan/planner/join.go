@@ -39,8 +39,8 @@ func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error)
 
 func (a *Args) sources() []table.Source {
 	return []table.Source{
-		left:  {URL: a.Left, List: a.LeftList, Unreadable: a.Unreadable["left"]},
-		right: {URL: a.Right, List: a.RightList, Unreadable: a.Unreadable["right"]},
+		left:  {URL: a.Left, List: a.LeftList},
+		right: {URL: a.Right, List: a.RightList},
 	}
 }
 

@@ -22,8 +22,6 @@ type Args struct {
 	AnyOrder      bool                `json:"any_order,omitempty"`
 	MinRounds     int                 `json:"min_rounds,omitempty"`
 	Compress      planner.Compression `json:"compress,omitempty"`
-
-	Unreadable map[string]map[string]string `json:"unreadable,omitempty"`
 }
 
 // A Table has a URL or a List, which are like Left and LeftList in join.Args.

@@ -41,7 +41,7 @@ func parse(encoded []byte) (r *request, err error) {
 	}
 	r.names = slices.Sorted(maps.Keys(r.Tables))
 	for _, name := range r.names {
-		r.sources = append(r.sources, table.Source{URL: r.Tables[name].URL, List: r.Tables[name].List, Unreadable: r.Unreadable[name]})
+		r.sources = append(r.sources, table.Source{URL: r.Tables[name].URL, List: r.Tables[name].List})
 	}
 	return r, nil
 }
