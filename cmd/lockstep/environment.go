@@ -12,6 +12,8 @@ import (
 	"github.com/agnivade/levenshtein"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"lockstep/internal/platform/role"
 	"lockstep/internal/proto/identity"
@@ -47,10 +49,13 @@ func loadEnvironment(path string, known []string) error {
 	if err != nil {
 		return err
 	}
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil { // PowerShell writes UTF-16.
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	const shown = 3
 	var errs []error // The lines after a bad one are read too, since one may say where to report it.
 	values := map[string]string{}
-	for n, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
+	for n, line := range lineEnd.Split(string(text), -1) {
 		line = strings.TrimPrefix(strings.TrimSpace(line), "export ")
 		if line == "" || strings.HasPrefix(line, "#") {
 			continue
@@ -61,6 +66,8 @@ func loadEnvironment(path string, known []string) error {
 	}
 	return errors.Join(errs[:min(len(errs), shown)]...)
 }
+
+var lineEnd = regexp.MustCompile(`\r\n?|\n`)
 
 // loadSetting adds one to values, which has those of the earlier lines.
 func loadSetting(line string, known []string, values map[string]string) error {

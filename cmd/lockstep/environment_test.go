@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
@@ -29,6 +30,24 @@ func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 	}
 }
 
+func TestEverySettingCountsHoweverItsFileWasSaved(t *testing.T) {
+	const text = "# nightly limits\nLOCKSTEP_MAX_COST=5 # dollars\nLOCKSTEP_ARGS=café\n"
+	windows := strings.ReplaceAll(text, "\n", "\r\n")
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)
+	for form, saved := range map[string]string{"CR": strings.ReplaceAll(text, "\n", "\r"), "CRLF": windows, "BOM": "\ufeff" + text, "UTF-16": wide} {
+		for _, name := range []string{"LOCKSTEP_MAX_COST", "LOCKSTEP_ARGS"} {
+			t.Setenv(name, "") // so that it is put back
+			os.Unsetenv(name)
+		}
+		file := filepath.Join(t.TempDir(), "settings")
+		os.WriteFile(file, []byte(saved), 0o600)
+		err := loadEnvironment(file, variablesOf(rootCommand()))
+		if cost, args := os.Getenv("LOCKSTEP_MAX_COST"), os.Getenv("LOCKSTEP_ARGS"); err != nil || cost != "5" || args != "café" {
+			t.Errorf("%s gave %q and %q: %v", form, cost, args, err)
+		}
+	}
+}
+
 func TestABadLineIsNamedButNotShown(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "settings")
 	os.WriteFile(file, []byte("\nhunter2\n"), 0o600)
@@ -42,7 +61,7 @@ func TestAMisspeltSettingIsRefused(t *testing.T) {
 	for name, advice := range map[string]string{
 		"LOCKSTEP_LINKRATE": "LOCKSTEP_LINK_RATE?", "LOKSTEP_LAMBDA": "LOCKSTEP_LAMBDA?", "lockstep_secret": "LOCKSTEP_SECRET?",
 		"LOCKSTEP_ADVERTISE ": "LOCKSTEP_ADVERTISE?", "LOCKSTEP_BANDWIDTH": "named after a flag",
-		"AWS_ENDPOINT_URL_S3 ": "no space", "\xff\xfeA\x00": "UTF-8",
+		"AWS_ENDPOINT_URL_S3 ": "no space", "A\x00": "UTF-8",
 	} {
 		file := filepath.Join(t.TempDir(), "settings")
 		os.WriteFile(file, []byte(name+"=1\n"), 0o600)
