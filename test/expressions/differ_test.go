@@ -108,8 +108,8 @@ func (tb *table) compareExpression(t *testing.T, e term) (difference string) {
 	schema := columnar.SchemaOf(e.Type.Field("v"))
 	singly, together := columnar.NewBatch(schema), columnar.NewBatch(schema)
 	var good []int32
-	errs := make([]error, tableRows)
-	for _, row := range expr.All(tableRows) {
+	errs := make([]error, len(tb.rows()))
+	for _, row := range tb.rows() {
 		one := columnar.NewBatch(schema)
 		if errs[row] = v.Eval(one.Columns, tb.batch, []int32{row}); errs[row] == nil {
 			good = append(good, row)
@@ -120,8 +120,8 @@ func (tb *table) compareExpression(t *testing.T, e term) (difference string) {
 			singly.Columns[i].AppendNull()
 		}
 	}
-	flat := tb.batch.Take(expr.All(tableRows))
-	if err := v.Eval(columnar.NewBatch(schema).Columns, flat, expr.All(tableRows)); (err == nil) != (len(good) == tableRows) {
+	flat := tb.batch.Take(tb.rows())
+	if err := v.Eval(columnar.NewBatch(schema).Columns, flat, tb.rows()); (err == nil) != (len(good) == len(errs)) {
 		return fmt.Sprintf("%d rows are good by themselves, and all together give %v", len(good), err)
 	}
 	ct.Check(t, v.Eval(together.Columns, tb.batch, good))
@@ -143,7 +143,7 @@ func (tb *table) compareExpression(t *testing.T, e term) (difference string) {
 	}
 	defer rows.Close()
 	differences := map[int]string{}
-	for range tableRows {
+	for range errs {
 		var id int
 		var ours, theirs sql.NullString
 		var fails bool
@@ -203,7 +203,7 @@ func (tb *table) spellRow(t *testing.T, id int, fields []int) (text string) {
 func TestAggregatesMeanWhatTheyDoInDuckDB(t *testing.T) {
 	forEachTable(t, func(t *testing.T, tb *table, g generator) {
 		for compared := 0; compared < 25; {
-			op, arg, filter := pick(g.Rand, expr.Aggregates...), g.draw(pick(g.Rand, numbers, anything), g.IntN(2)), term{sql: "true"}
+			op, arg, filter := pick[expr.Op](g.Rand, "avg", "count", "max", "min", "sum"), g.draw(pick(g.Rand, numbers, anything), g.IntN(2)), term{sql: "true"}
 			if g.IntN(2) == 0 {
 				filter = g.draw(truths, g.IntN(2))
 			}
@@ -211,7 +211,7 @@ func TestAggregatesMeanWhatTheyDoInDuckDB(t *testing.T) {
 				arg = term{sql: "*"}
 			}
 			a, err := expr.NewAggregate(op, arg.Expr, filter.Expr)
-			if err != nil || tb.fails(t, a.Arg) || tb.fails(t, a.Filter) {
+			if err != nil || tb.fails(t, arg.Expr) || tb.fails(t, a.Filter) {
 				continue
 			}
 			compared++
@@ -229,17 +229,17 @@ func (tb *table) fails(t *testing.T, e *expr.Expr) bool {
 	}
 	v, err := expr.Compile(e, tb.schema)
 	ct.Check(t, err)
-	return v.Eval(columnar.NewBatch(columnar.SchemaOf(e.Type.Field("v"))).Columns, tb.batch, expr.All(tableRows)) != nil
+	return v.Eval(columnar.NewBatch(columnar.SchemaOf(e.Type.Field("v"))).Columns, tb.batch, tb.rows()) != nil
 }
 
-// aggregate groups by id modulo a number, in three parts that are then merged.
-func (tb *table) aggregate(t *testing.T, a *expr.Aggregate, groups int, result *columnar.Batch) error {
+// aggregate groups by id modulo a number, in some parts that are then merged.
+func (tb *table) aggregate(t *testing.T, a *expr.Aggregate, groups int, all []int32, parts int, result *columnar.Batch) error {
 	part, err := expr.NewStates(a, tb.schema)
 	ct.Check(t, err)
 	whole, err := expr.NewStates(a, nil)
 	ct.Check(t, err)
 	whole.Grow(groups)
-	for rows := range slices.Chunk(expr.All(tableRows), tableRows/3) {
+	for rows := range slices.Chunk(all, len(all)/parts) {
 		var of []int32
 		for _, row := range rows {
 			of = append(of, row%int32(groups))
@@ -265,7 +265,7 @@ func (tb *table) compareAggregate(t *testing.T, text, arg string, a *expr.Aggreg
 	result := columnar.NewBatch(schema)
 	query := fmt.Sprintf("SELECT id %% %d AS g, %s AS theirs FROM t GROUP BY g", groups, written(text, a.Type))
 	_, theirs := tb.db.Exec(query)
-	if ours := tb.aggregate(t, a, groups, result); ours == nil && theirs != nil && (skipsOperands(a.Arg) || skipsOperands(a.Filter)) {
+	if ours := tb.aggregate(t, a, groups, tb.rows(), 3, result); ours == nil && theirs != nil && slices.ContainsFunc(a.Inputs(), skipsOperands) {
 		return ""
 	} else if (ours == nil) != (theirs == nil) {
 		return fmt.Sprintf("the error is %v, and DuckDB's %v", ours, theirs)
@@ -273,9 +273,10 @@ func (tb *table) compareAggregate(t *testing.T, text, arg string, a *expr.Aggreg
 		return ""
 	}
 	near := "false"
-	if (a.Op == "sum" || a.Op == "avg") && (a.Arg.Type.Kind == expr.Float || a.Arg.Type.Kind == expr.Double) {
+	if (a.Op == "sum" || a.Op == "avg") && (a.Args[0].Type.Kind == expr.Float || a.Args[0].Type.Kind == expr.Double) {
 		// Each addition may round by a bit of the largest value, even if that is cancelled later.
-		near = fmt.Sprintf("coalesce(isfinite(theirs) AND abs(v - theirs) <= 1e-13 * (SELECT max(abs(%s)) FROM t WHERE id %% %d = g AND isfinite(%[1]s)), false)", arg, groups)
+		near = fmt.Sprintf("coalesce(isfinite(theirs) AND abs(v - theirs) <= %[3]g * (SELECT max(abs(%[1]s)) FROM t WHERE id %% %[2]d = g AND isfinite(%[1]s)), false)",
+			arg, groups, 1e-13*float64(tb.batch.Rows())/tableRows)
 	}
 	ct.Check(t, tb.db.QueryRow(fmt.Sprintf(`SELECT coalesce(min(concat('got ', v, ', and DuckDB ', theirs)), '')
 		FROM (SELECT v::VARCHAR AS v, theirs::VARCHAR AS theirs FROM (%s) FULL JOIN %s ON g = file_row_number WHERE v IS DISTINCT FROM theirs AND NOT %s)`,

@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/data/columnar"
 	ct "lockstep/internal/data/columnar/columnartest"
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/expr"
 	"lockstep/store"
 	"lockstep/test/duck"
 )
@@ -158,3 +159,5 @@ func (tb *table) typeOf(text string) (name string, err error) {
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+func (tb *table) rows() []int32 { return expr.All(tb.batch.Rows()) }

@@ -84,7 +84,7 @@ func (r *raiser) raise(n *flow.Node) sql.Node {
 	case n.Aggregate != nil:
 		a := &sql.Aggregate{Input: in, Groups: on(columns, n.Aggregate.Groups...), Out: out}
 		for _, c := range n.Aggregate.Calls {
-			a.Calls = append(a.Calls, sql.Call{Aggregate: &expr.Aggregate{Op: c.Op, Arg: on(columns, c.Arg)[0], Filter: on(columns, c.Filter)[0]}})
+			a.Calls = append(a.Calls, sql.Call{Aggregate: c.Rewrite(func(e *expr.Expr) *expr.Expr { return on(columns, e)[0] })})
 		}
 		return &sql.Project{Input: a, Values: out, Out: out}
 	case n.Sort != nil:

@@ -1,7 +1,6 @@
 package queries_test
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -71,7 +70,11 @@ func clausesOf(node sql.Node, values ...*expr.Expr) (all []string) {
 	case *sql.Aggregate:
 		unguarded := slices.Clone(n.Groups)
 		for _, call := range n.Calls {
-			unguarded = append(unguarded, cmp.Or(call.Filter, call.Arg, expr.Bool(true)))
+			if call.Filter != nil {
+				unguarded = append(unguarded, call.Filter)
+			} else {
+				unguarded = append(unguarded, call.Inputs()...)
+			}
 		}
 		all = clausesOf(n.Input, unguarded...)
 	case *sql.Distinct:
@@ -128,8 +131,8 @@ func commas(all []string) string { return strings.Join(all, ", ") }
 
 func callOf(c sql.Call) string {
 	arg, filter := "*", ""
-	if c.Arg != nil {
-		arg = map[bool]string{true: "DISTINCT "}[c.Distinct] + valueOf(c.Arg)
+	if len(c.Args) > 0 {
+		arg = map[bool]string{true: "DISTINCT "}[c.Distinct] + commas(valuesOf(c.Args))
 	}
 	if c.Filter != nil {
 		filter = " FILTER (WHERE " + valueOf(c.Filter) + ")"
@@ -223,7 +226,7 @@ func checkTree(node sql.Node) (err error) {
 	case *sql.Aggregate:
 		only(n.Input, n.Groups...)
 		for _, c := range n.Calls {
-			reads([]*expr.Expr{c.Arg, c.Filter}, n.Input)
+			reads(c.Inputs(), n.Input)
 		}
 	case *sql.Sort:
 		only(n.Input)

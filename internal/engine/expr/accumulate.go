@@ -5,11 +5,86 @@ import (
 	"errors"
 	"math"
 	"math/big"
+	"slices"
 	"unsafe"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 )
+
+func basicAggregates() []aggregate {
+	return []aggregate{
+		{
+			Entry: Entry{Name: "count", Usage: "count(x)", About: "The rows in which it is not NULL. `count(*)` counts all", Meaning: Ignores},
+			bind:  func(a *Aggregate) bool { a.Type.Kind = BigInt; return len(a.Args) <= 1 },
+			start: func(a *Aggregate) (accumulator, Type) { return new(counts), a.Type }, states: "count", size: FixedState, rollup: "sum", counts: true,
+		},
+		{
+			Entry: Entry{Name: "sum", Usage: "sum(x)", Meaning: KeepsUnit},
+			bind:  bindSum, start: summing(false), states: "sum", size: FixedState, rollup: "sum",
+		},
+		{
+			Entry: Entry{Name: "avg", Usage: "avg(x)", Meaning: KeepsUnit},
+			bind:  bindAverage, start: summing(true), states: "sum", size: FixedState,
+		},
+		{
+			Entry: Entry{Name: "min", Usage: "min(x)", Meaning: PicksExtreme},
+			bind:  bindExtreme, start: keeping(-1), states: "min", size: OneRowState, rollup: "min",
+		},
+		{
+			Entry: Entry{Name: "max", Usage: "max(x)", Meaning: PicksExtreme},
+			bind:  bindExtreme, start: keeping(1), states: "max", size: OneRowState, rollup: "max",
+		},
+	}
+}
+
+func bindSum(a *Aggregate) bool {
+	if len(a.Args) != 1 {
+		return false
+	}
+	switch t := a.Args[0].Type; {
+	case t.Kind.isFloat():
+		a.Type.Kind = Double
+	case t.Kind == Decimal:
+		a.Type = decimal(mostDigits, t.Scale)
+	case t.Kind < Decimal:
+		a.Type.Kind = HugeInt
+	}
+	return a.Type.Kind != Null
+}
+
+func bindAverage(a *Aggregate) bool {
+	a.Type.Kind = Double
+	return len(a.Args) == 1 && (a.Args[0].Type.Kind.isNumber() || isUntyped(a.Args[0]))
+}
+
+func summing(average bool) func(*Aggregate) (accumulator, Type) {
+	return func(a *Aggregate) (accumulator, Type) {
+		if t := a.Args[0].Type; !t.Kind.isFloat() {
+			return &exactSums{scale: t.Scale}, Type{Kind: Blob}
+		}
+		names := []string{"count", "high", "low", "lower_high", "lower_low", "bin"}
+		return &floatSums{average: average}, Type{Kind: Struct, Names: names, Children: slices.Repeat([]Type{{Kind: BigInt}}, len(names))}
+	}
+}
+
+func bindExtreme(a *Aggregate) bool {
+	if len(a.Args) != 1 {
+		return false
+	}
+	a.Type = a.Args[0].Type
+	return a.Type.Ordered()
+}
+
+// keeping starts min for -1, and max for 1.
+func keeping(better int) func(*Aggregate) (accumulator, Type) {
+	return func(a *Aggregate) (accumulator, Type) {
+		if t := a.Type; !t.FitsWord() && t.Kind != Null {
+			return &extremes{better: better, kept: newVector(t), t: t}, t
+		}
+		return &wordExtremes{flip: -int64(mem.Bit(better > 0))}, a.Type
+	}
+}
 
 // byGroup holds a T for each group. That of a group without rows is zero.
 type byGroup[T any] struct{ states []T }

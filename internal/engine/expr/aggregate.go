@@ -1,185 +1,133 @@
 package expr
 
 import (
+	"fmt"
 	"slices"
-
-	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/columnar/mem"
 )
 
-// Aggregates are the functions that NewAggregate knows.
-var Aggregates = []Op{"avg", "count", "max", "min", "sum"}
+// An aggregate is all that is known of one function of a group's rows. As with a function, there are no defaults.
+type aggregate struct {
+	Entry
+	// bind sets a's Type, and may cast its Args. It reports whether it takes them.
+	bind func(a *Aggregate) bool
+	// start returns an accumulator, and the type of the states that it sends to another.
+	start func(a *Aggregate) (accumulator, Type)
+	// states is the same for aggregates whose accumulators differ only in how they finish. Their states are kept once.
+	states string
+	size   StateSize
+	// rollup gives its result for a group from its results for the group's parts. Without one it is never split.
+	// An aggregate that has one ignores rows in which an argument is NULL.
+	rollup Op
+	// counts says that it is 0 for no rows, and not NULL.
+	counts bool
+}
+
+// A StateSize says how much of a group's rows an aggregate keeps.
+type StateSize int
+
+// The sizes.
+const (
+	FixedState StateSize = iota + 1
+	OneRowState
+	AllRowsState
+)
+
+func defineAggregates(title string, lists ...[]aggregate) {
+	for _, a := range slices.Concat(lists...) {
+		if a.Meaning == 0 || a.Usage == "" || a.bind == nil || a.start == nil || a.states == "" || a.size == 0 {
+			panic(fmt.Sprintf("expr: the entry of %s is incomplete", a.Name))
+		}
+		register(aggregates, title, a.Entry, &a)
+	}
+}
+
+// AggregateFunction returns the entry of a function that NewAggregate takes.
+func AggregateFunction(name Op) (_ Entry, ok bool) {
+	if a := aggregates[name]; a != nil {
+		return a.Entry, true
+	}
+	return Entry{}, false
+}
 
 // An Aggregate is a function of the rows of a group. It is plain data, as an Expr is.
 type Aggregate struct {
 	Op     Op
-	Type   Type  // of the result
-	Arg    *Expr `json:",omitempty"` // nil for count(*)
-	Filter *Expr `json:",omitempty"`
+	Type   Type    // of the result
+	Args   []*Expr `json:",omitempty"` // none for count(*)
+	Filter *Expr   `json:",omitempty"`
 }
 
 // NewAggregate returns op(arg) FILTER (WHERE filter). Arg is nil for count(*), and filter may be nil.
-func NewAggregate(op Op, arg, filter *Expr) (_ *Aggregate, err error) {
-	if filter != nil {
-		if filter, err = Condition(filter); err != nil {
+func NewAggregate(op Op, arg, filter *Expr) (*Aggregate, error) {
+	a := Aggregate{Op: op, Filter: filter}
+	if arg != nil {
+		a.Args = []*Expr{arg}
+	}
+	return a.Bind()
+}
+
+// Bind takes a call as it was written, and returns it with its Type and its casts.
+func (a Aggregate) Bind() (_ *Aggregate, err error) {
+	if a.Filter != nil {
+		if a.Filter, err = Condition(a.Filter); err != nil {
 			return nil, err
 		}
 	}
-	a := &Aggregate{Op: op, Type: Type{Kind: BigInt}, Arg: arg, Filter: filter}
-	if op == "count" {
-		return a, nil
+	name, args, entry := a.Op, a.Args, aggregates[a.Op]
+	if entry != nil {
+		if a.Op, a.Args = entry.Name, slices.Clone(args); entry.bind(&a) {
+			return &a, nil
+		}
 	}
-	if arg == nil {
-		return nil, unsupported(string(op))
-	}
-	switch k := arg.Type.Kind; {
-	case (op == "min" || op == "max") && arg.Type.Ordered():
-		a.Type = arg.Type
-	case op == "avg" && (k.isNumber() || k == Null), op == "sum" && k.isFloat():
-		a.Type.Kind = Double
-	case op == "sum" && k == Decimal:
-		a.Type = decimal(mostDigits, arg.Type.Scale)
-	case op == "sum" && k < Decimal:
-		a.Type.Kind = HugeInt
-	default:
-		return nil, unsupported(string(op), arg)
-	}
-	return a, nil
+	return nil, unsupported(string(name), args...)
 }
 
-// Equal reports whether two aggregates are the same.
-func (a *Aggregate) Equal(b *Aggregate) bool {
-	return a.Op == b.Op && a.Arg.Equal(b.Arg) && a.Filter.Equal(b.Filter)
+// Inputs returns all that it computes of a row.
+func (a *Aggregate) Inputs() []*Expr {
+	if a.Filter == nil {
+		return slices.Clip(a.Args)
+	}
+	return append(slices.Clip(a.Args), a.Filter)
+}
+
+// Rewrite returns a copy with other Inputs, of the same types.
+func (a *Aggregate) Rewrite(rewrite func(*Expr) *Expr) *Aggregate {
+	c := &Aggregate{Op: a.Op, Type: a.Type}
+	for _, arg := range a.Args {
+		c.Args = append(c.Args, rewrite(arg))
+	}
+	if a.Filter != nil {
+		c.Filter = rewrite(a.Filter)
+	}
+	return c
 }
 
 // SameStates reports whether two aggregates have the same partial states, as the sum and the avg of one value do.
 func (a *Aggregate) SameStates(b *Aggregate) bool {
-	return (a.Op == b.Op || a.sums() && b.sums()) && a.Arg.Equal(b.Arg) && a.Filter.Equal(b.Filter)
+	return aggregates[a.Op].states == aggregates[b.Op].states && slices.EqualFunc(a.Args, b.Args, (*Expr).Equal) && a.Filter.Equal(b.Filter)
 }
-
-func (a *Aggregate) sums() bool { return a.Op == "sum" || a.Op == "avg" }
 
 // Partial returns the type of a group's state, in whose Field it is sent or spilled.
 func (a *Aggregate) Partial() Type {
-	if !a.sums() {
-		return a.Type
+	_, t := aggregates[a.Op].start(a)
+	return t
+}
+
+// StateSize says how much it keeps of a group.
+func (a *Aggregate) StateSize() StateSize { return aggregates[a.Op].size }
+
+// Counts reports whether its result for no rows is 0. Otherwise that is NULL.
+func (a *Aggregate) Counts() bool { return aggregates[a.Op].counts }
+
+// RollsUp reports whether RollUp can be used.
+func (a *Aggregate) RollsUp() bool { return aggregates[a.Op].rollup != "" }
+
+// RollUp returns a's result for a group, from its results for the parts of that. Column returns the value of a call on those parts.
+// A sum of floats is then rounded twice.
+func (a *Aggregate) RollUp(parts *Expr, column func(*Aggregate) *Expr) *Expr {
+	whole := must(Cast(column(must(NewAggregate(aggregates[a.Op].rollup, parts, nil))), a.Type))
+	if a.Counts() {
+		return must(Call("coalesce", whole, must(Number("0"))))
 	}
-	if !a.Arg.Type.Kind.isFloat() {
-		return Type{Kind: Blob}
-	}
-	names := []string{"count", "high", "low", "lower_high", "lower_low", "bin"}
-	return Type{Kind: Struct, Names: names, Children: slices.Repeat([]Type{{Kind: BigInt}}, len(names))}
-}
-
-// An accumulator has a state for each group. Groups[i] is the group of the ith value of a vector.
-type accumulator interface {
-	resize(groups int) // to more, or to none
-	size() int
-	update(values *vector, groups []int32)
-	merge(partial *vector, groups []int32)
-	// These two fill out, which has room for the groups.
-	partial(out *vector, groups []int32)
-	finish(out *vector, groups []int32)
-}
-
-// States computes one aggregate for groups that the caller numbers from 0. One goroutine owns it.
-//
-// A result depends only on the rows of its group, not on their order, nor on how they were shared among states that were
-// merged. That holds for a sum of floats too. Only whether a sum passes 128 bits on its way can depend on the order.
-// After an error the states are of no use until Reset.
-type States struct {
-	accumulator        accumulator
-	arg, filter, read  kernel
-	groups             int
-	chunks             *chunker
-	state, result      *vector
-	toState, toResults *writer
-
-	passed subset
-	flags  []byte
-}
-
-// NewStates returns the states of no groups, for batches of a schema. If that is nil, they can only Merge.
-func NewStates(a *Aggregate, input *columnar.Schema) (*States, error) {
-	partial := a.Partial()
-	s := &States{state: newVector(partial), result: newVector(a.Type), toState: newWriter(partial), toResults: newWriter(a.Type)}
-	s.read = s.toState.layout.reader(partial)
-	switch t, isMax := a.Type, mem.Bit(a.Op == "max"); {
-	case a.Op == "count":
-		s.accumulator = new(counts)
-	case a.sums() && a.Arg.Type.Kind.isFloat():
-		s.accumulator = &floatSums{average: a.Op == "avg"}
-	case a.sums():
-		s.accumulator = &exactSums{scale: a.Arg.Type.Scale}
-	case t.Kind.isBytes() || t.Kind.isNested() || t.Kind == HugeInt || t.Kind == UBigInt || t.Precision > wordDigits:
-		s.accumulator = &extremes{better: 2*isMax - 1, kept: newVector(t), t: t}
-	default:
-		s.accumulator = &wordExtremes{flip: -int64(isMax)}
-	}
-	if input == nil {
-		return s, nil
-	}
-	c, err := newCompiler(input, a.Arg, a.Filter)
-	if err != nil {
-		return nil, err
-	}
-	s.chunks = c.chunks
-	if s.arg = c.compile(Bool(true)); a.Arg != nil {
-		s.arg = c.compile(a.Arg)
-	}
-	if a.Filter != nil {
-		s.filter = c.condition(a.Filter)
-	}
-	return s, nil
-}
-
-// Grow adds groups without rows, until there are at least so many.
-func (s *States) Grow(groups int) {
-	s.groups = max(s.groups, groups)
-	s.accumulator.resize(s.groups)
-}
-
-// Reset removes all groups, and keeps most of their memory.
-func (s *States) Reset() {
-	s.groups = 0
-	s.accumulator.resize(0)
-}
-
-// Size returns about the bytes that the states take.
-func (s *States) Size() int { return s.accumulator.size() }
-
-// Update adds row rows[i] of b to group groups[i], for each i that passes the filter.
-func (s *States) Update(b *columnar.Batch, rows, groups []int32) error {
-	return s.chunks.each(len(rows), func(from, to int) {
-		p := &s.passed
-		if p.rows, p.places = rows[from:to], groups[from:to]; s.filter != nil {
-			p.keep(p, flagsOf(s.filter(b.Columns, p.rows), 1, &s.flags), 1)
-		}
-		if len(p.rows) > 0 {
-			s.accumulator.update(s.arg(b.Columns, p.rows), p.places)
-		}
-	})
-}
-
-// Merge adds the state in row rows[i] of the columns that AppendPartial filled to group groups[i], for each i.
-func (s *States) Merge(partial []columnar.Column, rows, groups []int32) error {
-	return inChunks(len(rows), func(from, to int) { s.accumulator.merge(s.read(partial, rows[from:to]), groups[from:to]) })
-}
-
-// AppendPartial appends the states of some groups to the leaves of the Field of the aggregate's Partial.
-func (s *States) AppendPartial(dst []columnar.Column, groups []int32) error {
-	return inChunks(len(groups), func(from, to int) {
-		s.state.reset(s.state.kind, to-from)
-		s.accumulator.partial(s.state, groups[from:to])
-		s.toState.write(dst, s.state)
-	})
-}
-
-// Finish appends the results of some groups to the leaves of the Field of the aggregate's Type.
-func (s *States) Finish(dst []columnar.Column, groups []int32) error {
-	return inChunks(len(groups), func(from, to int) {
-		s.result.reset(s.result.kind, to-from)
-		s.accumulator.finish(s.result, groups[from:to])
-		s.toResults.write(dst, s.result)
-	})
+	return whole
 }

@@ -61,6 +61,8 @@ func isTrue(out *vector, args []*vector) {
 	out.null = out.null[:0]
 }
 
+func (c compiler) logic(e *Expr) kernel { return logic(e.Op, c.compileAll(e.Args), new(subset)) }
+
 // logic returns the kernel of AND or OR. While an operand is computed, open has its rows.
 //
 //go:noinline
@@ -165,8 +167,7 @@ func coalesce(p *patchwork, args []kernel) kernel {
 }
 
 // extreme returns the kernel of least or greatest, which ignore NULLs.
-func extreme(e *Expr, p *patchwork, args []kernel) kernel {
-	better := 1 - 2*mem.Bit(e.Op == "least")
+func extreme(t Type, better int, p *patchwork, args []kernel) kernel {
 	return func(columns []columnar.Column, rows []int32) *vector {
 		p.begin(len(rows))
 		p.put(All(len(rows)), args[0](columns, rows))
@@ -179,7 +180,7 @@ func extreme(e *Expr, p *patchwork, args []kernel) kernel {
 			}
 			p.add(v)
 		}
-		for i := 0; e.Type.Kind == Float && len(args) > 1 && i < p.values.n; i++ {
+		for i := 0; t.Kind == Float && len(args) > 1 && i < p.values.n; i++ {
 			if f := &p.values.floats()[i]; *f == 0 || math.IsNaN(*f) { // In DuckDB these lose their sign.
 				*f = math.Abs(*f)
 			}

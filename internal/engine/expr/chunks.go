@@ -2,7 +2,6 @@ package expr
 
 import (
 	"cmp"
-	"slices"
 
 	"lockstep/internal/data/columnar/mem"
 )
@@ -110,20 +109,13 @@ func (c *chunker) reserve(bytes int, holders ...*vector) {
 	}
 }
 
-// reserving returns e's operation, which first reserves the strings that it will make.
-func (c *chunker) reserving(e *Expr, op operation) operation {
-	if c == nil || !e.Type.Kind.isBytes() {
+// reserving returns an operation that first reserves the strings that it will make.
+func (c *chunker) reserving(op operation, size func(out *vector, args []*vector) int) operation {
+	if c == nil {
 		return op
 	}
-	copies := !slices.Contains([]Op{"substring", "split_part"}, e.Op)
 	return func(out *vector, args []*vector) {
-		bytes := 0
-		for i := 0; copies && i < len(args); i++ {
-			bytes += args[i].textBytes()
-		}
-		if e.Op == "replace" {
-			bytes = replacedBytes(out, args)
-		}
+		bytes := size(out, args)
 		c.reserve(bytes, out)
 		if bytes > chunkBytes { // Growing by steps would take several times as much.
 			out.data = mem.Fresh(bytes)[:0]
@@ -131,6 +123,17 @@ func (c *chunker) reserving(e *Expr, op operation) operation {
 		op(out, args)
 	}
 }
+
+// copiesBytes is the size of strings that are about as long as their operands together.
+func copiesBytes(_ *vector, args []*vector) (bytes int) {
+	for _, arg := range args {
+		bytes += arg.textBytes()
+	}
+	return bytes
+}
+
+// sharesBytes is that of strings which are parts of an operand.
+func sharesBytes(*vector, []*vector) int { return 0 }
 
 // textBytes returns the sum of the lengths of v's strings, if it has those.
 func (v *vector) textBytes() (n int) {

@@ -96,7 +96,7 @@ func (e *Expr) Check() error {
 	if _, err := fold(e); !errors.Is(err, errNotConstant) {
 		return err
 	}
-	for i := 0; i < len(e.Args) && e.Op != OpCase && e.Op != "coalesce"; i++ {
+	for i := 0; i < len(e.Args) && !e.function().guards; i++ {
 		if err := e.Args[i].Check(); err != nil {
 			return err
 		}
@@ -176,11 +176,8 @@ func (c compiler) layout(path []int) *layout {
 }
 
 func (c compiler) compile(e *Expr) kernel {
-	if path := e.Path(); path != nil && c.given != nil {
-		out := new(vector)
-		return func(_ []columnar.Column, rows []int32) *vector { return out.pick(c.given, rows) }
-	} else if path != nil {
-		return c.layout(path).reader(e.Type)
+	if e.Path() != nil {
+		return c.read(e)
 	}
 	if !c.folding && e.isConstant() {
 		v, err := fold(e)
@@ -194,84 +191,37 @@ func (c compiler) compile(e *Expr) kernel {
 		c.caching = true
 		return (&entryCache{compute: c.compile(e), column: c.layout(input.Path()).first, results: newVector(e.Type)}).run
 	}
-	switch e.Op {
-	case OpNull:
-		return repeat(oneNull(e.Type))
-	case OpConstant:
-		text := &vector{kind: Varchar, n: 1, data: []byte(e.Text), starts: []int{0}, ends: []int{len(e.Text)}}
-		return strict(e.Type, caster(Type{Kind: Varchar}, e.Type), repeat(text))
-	case OpMember:
-		whole := c.compile(e.Args[0])
-		return func(columns []columnar.Column, rows []int32) *vector { return whole(columns, rows).children[e.Index] }
-	case OpIn:
-		return c.in(e)
-	case OpTrueIfFails:
-		return trueIfFails(c.condition(e.Args[0]))
-	case OpConcat: // Each link of a chain would keep a copy of all before it.
-		e = &Expr{Op: OpConcat, Type: e.Type, Args: e.operandsOf(OpConcat)}
+	f := e.function()
+	if f.lazy != nil {
+		return f.lazy(c, e)
 	}
-	args := make([]kernel, len(e.Args))
-	for i, arg := range e.Args {
-		if e.Op == OpCase && i%2 == 0 && i < len(args)-1 {
-			args[i] = c.condition(arg)
-		} else {
-			args[i] = c.compile(arg)
-		}
-	}
-	switch e.Op {
-	case OpAnd, OpOr:
-		return logic(e.Op, args, new(subset))
-	case OpCase:
-		return choose(c.patchwork(e.Type), args)
-	case "coalesce":
-		return coalesce(c.patchwork(e.Type), args)
-	case "least", "greatest":
-		return extreme(e, c.patchwork(e.Type), args)
-	case OpElement:
-		return element(e.Type, c.patchwork(e.Type), args[0], args[1])
-	case OpIsNull:
-		return isNull(args[0])
-	case OpProleptic:
-		return toProleptic(e.Type, e.Text, args[0])
-	}
+	return c.strictly(e, f.operation(e), f.bytes)
+}
+
+// strictly returns the kernel of a node that is NULL if any operand is.
+func (c compiler) strictly(e *Expr, op operation, bytes func(*vector, []*vector) int) kernel {
+	args := c.compileAll(e.Args)
 	for i := 0; i < len(args) && !c.folding && outcomes[e.Op] == 0; i++ {
 		if v, err := fold(e.Args[i]); err == nil && v.isNull(0) { // The other operands cannot fail then.
 			return repeat(oneNull(e.Type))
 		}
 	}
-	return strict(e.Type, c.chunks.reserving(e, operationOf(e)), args...)
+	if e.Type.Kind.isBytes() {
+		op = c.chunks.reserving(op, bytes)
+	}
+	return strict(e.Type, op, args...)
+}
+
+func (c compiler) compileAll(all []*Expr) []kernel {
+	kernels := make([]kernel, len(all))
+	for i, e := range all {
+		kernels[i] = c.compile(e)
+	}
+	return kernels
 }
 
 // An operation fills in the values of out, which has room for them, and is already NULL wherever an operand is.
 type operation func(out *vector, args []*vector)
-
-func operationOf(e *Expr) operation {
-	switch first := e.Args[0].Type; {
-	case e.Op == OpCast:
-		return caster(first, e.Type)
-	case e.Op == OpKey:
-		return keyOperation
-	case e.Op == OpPartition:
-		return partitioner(e)
-	case e.Op == OpNumbered:
-		return numberer()
-	case e.Op == OpRanked:
-		return ranker(e.Text)
-	case e.Op == OpNot:
-		return not
-	case outcomes[e.Op] != 0:
-		return comparer(outcomes[e.Op])
-	case e.Op == OpExtract:
-		return extractor(e.Text)
-	case first.Kind.hasDate():
-		return dateArithmetic(e)
-	case first.Kind.isFloat():
-		return floatArithmetic(e)
-	case first.Kind.isExact():
-		return exactArithmetic(e)
-	}
-	return stringFunction(e)
-}
 
 // strict returns the kernel of an operation whose result is NULL if any operand is.
 func strict(t Type, op operation, args ...kernel) kernel {

@@ -5,6 +5,9 @@
 // Call, Case, Cast, Member and Extract. Those work out each node's type and put in the implicit casts.
 // Their errors are for users, and lack only the position.
 //
+// Each operation has one entry, which says all about it: see function.go and aggregate.go. To add one, write its
+// entry, give it values in test/expressions, and run go test ./internal/engine/expr -update for docs/functions.md.
+//
 // Compile turns a tree into an Evaluator for the batches of one schema.
 package expr
 

@@ -24,7 +24,7 @@ func (e *Expr) constantFails() bool {
 // mayFail leaves it to the node above a constant to try it, so that each is computed once.
 func (e *Expr) mayFail() (fails, constant bool) {
 	var doubtful []*Expr
-	fails, constant = e.ownStepMayFail(), e.Op != OpColumn
+	fails, constant = e.function().fails(e), e.Op != OpColumn
 	for _, arg := range e.Args {
 		argFails, argIsConstant := arg.mayFail()
 		if argFails && argIsConstant {
@@ -38,25 +38,15 @@ func (e *Expr) mayFail() (fails, constant bool) {
 	return e.Op != OpTrueIfFails && (fails || slices.ContainsFunc(doubtful, (*Expr).constantFails)), false
 }
 
-func (e *Expr) ownStepMayFail() bool {
-	switch e.Op {
-	case OpColumn, OpNull, OpMember, OpElement, OpCase, OpExtract, OpAnd, OpOr, OpNot, OpIsNull, OpIn, OpLike, OpConcat,
-		"coalesce", "greatest", "least", "length", "lower", "nullif", "replace", "split_part", "starts_with", "upper":
-		return false
-	case OpConstant:
-		return !e.Literal && e.Type.Kind != Varchar
-	case OpCast:
-		return castMayFail(e.Args[0].Type, e.Type)
-	case OpQuotient, OpRemainder, "substring":
-		return slices.ContainsFunc(e.Args[1:], func(arg *Expr) bool {
-			n, err := strconv.ParseInt(arg.Text, 10, 32)
-			return arg.Op != OpConstant || err != nil || n <= 0
-		})
-	case OpAdd, OpSubtract, OpMultiply, OpDivide, "abs", "round":
-		return !e.Args[0].Type.Kind.isFloat()
-	}
-	return outcomes[e.Op] == 0
+// unlessPositive is true unless all operands but the first are constants from 1 to 2^31.
+func unlessPositive(e *Expr) bool {
+	return slices.ContainsFunc(e.Args[1:], func(arg *Expr) bool {
+		n, err := strconv.ParseInt(arg.Text, 10, 32)
+		return arg.Op != OpConstant || err != nil || n <= 0
+	})
 }
+
+func unlessFloat(e *Expr) bool { return !e.Args[0].Type.Kind.isFloat() }
 
 func castMayFail(from, to Type) bool {
 	f, t := from.Kind, to.Kind

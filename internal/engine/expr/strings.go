@@ -2,6 +2,7 @@ package expr
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -11,46 +12,87 @@ import (
 
 // A character is a code point. DuckDB has no strings that are not UTF-8; here each stray byte is a character, and is kept.
 
-func stringFunction(e *Expr) operation {
-	switch e.Op {
-	case OpLike:
-		if pattern, err := fold(e.Args[1]); err == nil && !strings.Contains(pattern.text(0), "_") {
-			return matching(likePieces(strings.Split(pattern.text(0), "%")))
-		}
-		return matching(like)
-	case "starts_with":
-		return matching(strings.HasPrefix)
-	case "length":
-		return length
-	case "lower":
-		return changeCase(unicode.ToLower)
-	case "upper":
-		return changeCase(func(r rune) rune {
-			if r == 'ß' { // as in DuckDB
-				return 'ẞ'
-			}
-			return unicode.ToUpper(r)
-		})
-	case OpConcat:
-		return building(func(dst []byte, args []*vector, i int) []byte {
-			bytes := 0
-			for _, arg := range args {
-				bytes += len(arg.text(i))
-			}
-			dst = mem.Grow(dst, bytes)
-			for _, arg := range args {
-				dst = append(dst, arg.text(i)...)
-			}
-			return dst
-		})
-	case "replace":
-		return building(replace)
-	case "substring":
-		return slicing(substring)
-	case "split_part":
-		return slicing(splitPart)
+func stringFunctions() []function {
+	return []function{
+		{
+			Entry: Entry{Name: OpConcat, Usage: "a || b", About: "NULL if either is", Meaning: Computes},
+			bind:  taking(2, 2, bindConcat), lazy: compiler.concat, nulls: AnyOperand, fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: OpLike, Usage: "text [NOT] LIKE pattern", About: "`%` is any characters, and `_` one", Meaning: MatchesPattern},
+			forms: formOf(liking, Boolean, Varchar, Varchar), fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "starts_with", Usage: "starts_with(text, prefix)", Meaning: MatchesPrefix},
+			forms: formOf(fixed(matching(strings.HasPrefix)), Boolean, Varchar, Varchar), fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "length", Usage: "length(text)", About: "Its characters, or the elements of a list", Meaning: Computes},
+			forms: append(formOf(fixed(countCharacters), BigInt, Varchar), formOf(fixed(rangeLengths), BigInt, List)...), fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "lower", Usage: "lower(text)", Meaning: Computes},
+			forms: formOf(func(*Expr) operation { return changeCase(unicode.ToLower) }, Varchar, Varchar), bytes: copiesBytes, fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "upper", Usage: "upper(text)", Meaning: Computes},
+			forms: formOf(func(*Expr) operation { return changeCase(toUpper) }, Varchar, Varchar), bytes: copiesBytes, fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "substring", Usage: "substring(text, start[, length])", About: "The first character is 1 and the last -1. Also with `FROM` and `FOR`", Meaning: Computes},
+			forms: append(formOf(fixed(slicing(substring)), Varchar, Varchar, BigInt), formOf(fixed(slicing(substring)), Varchar, Varchar, BigInt, BigInt)...),
+			bytes: sharesBytes, fails: unlessPositive,
+		},
+		{
+			Entry: Entry{Name: "replace", Usage: "replace(text, old, new)", Meaning: Searches},
+			forms: formOf(fixed(building(replace)), Varchar, Varchar, Varchar, Varchar), bytes: replacedBytes, fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "split_part", Usage: "split_part(text, separator, position)", Meaning: Searches},
+			forms: formOf(fixed(slicing(splitPart)), Varchar, Varchar, Varchar, BigInt), bytes: sharesBytes, fails: neverFails,
+		},
 	}
-	panic("expr: no kernel for " + e.Op)
+}
+
+func bindConcat(f *function, args []*Expr) (*Expr, error) {
+	if i := slices.IndexFunc(args, isUntyped); i >= 0 {
+		return args[i], nil
+	}
+	t := Type{Kind: Varchar}
+	if args[0].Type.Kind == Blob && args[1].Type.Kind == Blob {
+		t.Kind = Blob
+	}
+	args, err := castAll(t, args)
+	return &Expr{Op: f.Name, Type: t, Args: args}, err
+}
+
+// concat takes a chain at once, since each link would keep a copy of all before it.
+func (c compiler) concat(e *Expr) kernel {
+	return c.strictly(&Expr{Op: OpConcat, Type: e.Type, Args: e.operandsOf(OpConcat)}, building(func(dst []byte, args []*vector, i int) []byte {
+		bytes := 0
+		for _, arg := range args {
+			bytes += len(arg.text(i))
+		}
+		dst = mem.Grow(dst, bytes)
+		for _, arg := range args {
+			dst = append(dst, arg.text(i)...)
+		}
+		return dst
+	}), copiesBytes)
+}
+
+func liking(e *Expr) operation {
+	if pattern, err := fold(e.Args[1]); err == nil && !strings.Contains(pattern.text(0), "_") {
+		return matching(likePieces(strings.Split(pattern.text(0), "%")))
+	}
+	return matching(like)
+}
+
+func toUpper(r rune) rune {
+	if r == 'ß' { // as in DuckDB
+		return 'ẞ'
+	}
+	return unicode.ToUpper(r)
 }
 
 //go:noinline
@@ -95,14 +137,16 @@ func slicing(part func(s string, args []*vector, i int) (from, to int)) operatio
 	}
 }
 
-func length(out *vector, args []*vector) {
-	v := args[0]
+func countCharacters(out *vector, args []*vector) {
 	for i := range out.ints {
-		if v.kind == List {
-			out.ints[i] = int64(v.ends[i] - v.starts[i])
-		} else {
-			out.ints[i] = int64(utf8.RuneCountInString(v.text(i)))
-		}
+		out.ints[i] = int64(utf8.RuneCountInString(args[0].text(i)))
+	}
+}
+
+// rangeLengths gives the elements of lists, or the bytes of strings.
+func rangeLengths(out *vector, args []*vector) {
+	for i, start := range args[0].starts {
+		out.ints[i] = int64(args[0].ends[i] - start)
 	}
 }
 

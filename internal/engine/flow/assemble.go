@@ -40,9 +40,7 @@ func (c *cutter) assemble(t *Target) *Step {
 	}
 	switch source := spine[0]; {
 	case source.Gather != nil:
-		if s.Label = "group"; source.Gather.Operator.Sort != nil {
-			s.Label = "sort"
-		}
+		s.Label = source.traits().label
 		a.fill(source)
 		s.Load, s.Loaded = &plan.Load{Set: Own}, append([]plan.Operator{source.Gather.Operator}, a.operators(spine[1:])...)
 	case len(chain) > 0:

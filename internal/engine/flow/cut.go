@@ -34,12 +34,8 @@ func (c *cutter) prepared(top *Node) bool {
 		switch t := c.scanned(n); {
 		case t != nil && len(t.Branches) > 0:
 			c.For = n.Scan.Table - c.Tables
-		case n.Either != nil:
-			c.choose(n)
-		case n.Aggregate != nil:
-			c.lowerAggregate(n)
-		case n.Sort != nil:
-			c.lowerSort(n)
+		case n.traits().lower != nil:
+			n.traits().lower(c, n)
 		case n.needsSwap():
 			lowerCondition(n)
 		case n.Join != nil && c.spareKeys(n):

@@ -30,9 +30,7 @@ func errNoRoom(what string) error {
 }
 
 // indivisible reports whether all rows of a node's set must go to one bucket.
-func (n *Node) indivisible() bool {
-	return n.Gather != nil && n.Gather.Operator.Merge != nil && len(n.Gather.Operator.Merge.Groups) == 0
-}
+func (n *Node) indivisible() bool { return n.traits().together == allRows }
 
 // FootprintOf returns that of a set which would be divided into so many pieces.
 func (r Room) FootprintOf(pieces int) float64 {
@@ -45,7 +43,7 @@ func (c *cutter) divide(n *Node) error {
 	switch {
 	case n.sortsOnOne():
 		*n = Node{Schema: n.Schema, Size: n.Size, Inputs: n.held().Inputs, Sort: n.Gather.Operator.Sort, Holding: Holding{Verdict: notBroadcast}}
-	case n.Gather != nil && n.Gather.Operator.Sort != nil && n.Gather.Scale > 1 && c.lopsided(n.held()):
+	case n.traits().together == nearRows && n.Gather.Scale > 1 && c.lopsided(n.held()):
 		return c.sortAgain(n)
 	case n.indivisible(), n.Gather != nil && n.Gather.Scale >= mostScale:
 		return errNoRoom("the values of one group or one row")

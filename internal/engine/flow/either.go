@@ -74,7 +74,7 @@ func (n *Node) withNullKeys(side skew.Side) (spared *plan.Operator) {
 
 // keepsAllRows reports whether a node has a row for each that it scans, and those are several. No estimate is below 1.
 func (n *Node) keepsAllRows() bool {
-	for n.Map != nil && (n.Map.Project != nil || n.Map.Compute != nil) {
+	for n.Map != nil && n.traits().keepsRows {
 		n = n.streamed()
 	}
 	return n.Scan != nil && n.Scan.Filter == nil && n.Rows > 1
@@ -100,7 +100,7 @@ func (c *cutter) tryFewerPairs(n *Node) bool {
 // cutShort keeps only so many rows of such joins, and reports whether it found any. Every row that n still gives is one that it gave before.
 func (c *cutter) cutShort(n *Node, kept float64, joinedAgain bool) (found bool) {
 	j, before := n.Join, n.inputRows()
-	if j == nil && !n.Union && (n.Map == nil || !keepsOrder(n.Map)) {
+	if j == nil && !n.Union && (n.Map == nil || !n.traits().keepsOrder) {
 		return false
 	}
 	for side, in := range n.Inputs {

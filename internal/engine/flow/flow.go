@@ -3,6 +3,7 @@
 // the last is done, so it goes by the true sizes of what has been made. The package does no I/O.
 //
 //	node.go      a query as a tree
+//	traits.go    what each kind of node needs and keeps
 //	step.go      a step
 //	flow.go      what remains of a query
 //	size.go      how many rows a node gives, and the memory for its set
@@ -84,7 +85,7 @@ func (q *Query) adopt(root *Node) *Node {
 		for _, in := range n.Inputs {
 			c.Inputs = append(c.Inputs, visit(in, copied || n.needsSwap()))
 		}
-		if copied && (n.Sort != nil && n.Sort.Limit != nil || n.Aggregate != nil || n.needsTwoJoins()) {
+		if copied && (n.traits().chooses || n.needsTwoJoins()) {
 			q.spool(c)
 		}
 		return c
@@ -213,17 +214,12 @@ func (q *Query) sorted(n *Node) bool {
 	switch t := q.scanned(n); {
 	case t != nil:
 		return t.Sink.Ordered
-	case n.Sort != nil && len(n.Sort.Keys) > 0, n.Gather != nil && n.Gather.Operator.Sort != nil:
+	case n.traits().sorts:
 		return true
-	case n.Sort != nil, n.Each != nil, n.Map != nil && keepsOrder(n.Map):
+	case n.traits().keepsOrder:
 		return q.sorted(n.Inputs[0])
 	}
 	return false
-}
-
-// keepsOrder reports whether an operator takes each row by itself, and so keeps their order.
-func keepsOrder(o *plan.Operator) bool {
-	return o.Project != nil || o.Compute != nil || o.Filter != nil
 }
 
 func upTo(n int) []int {

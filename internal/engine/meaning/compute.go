@@ -1,6 +1,7 @@
 package meaning
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -9,33 +10,41 @@ import (
 	"lockstep/internal/engine/expr"
 )
 
-// Call is expr.Call.
+// Call is expr.Call. It goes by the treatment in the function's entry.
 func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
-	switch op {
-	case expr.OpIsNull, expr.OpAnd, expr.OpOr, expr.OpNot:
+	f, _ := expr.Function(op)
+	switch f.Meaning {
+	case expr.Expands:
+		return expr.Builder{Call: Call, Case: Case}.Expand(op, args...)
+	case expr.Ignores:
 		return expr.Call(op, args...)
-	case expr.OpEqual, expr.OpNotEqual, expr.OpIn:
+	case expr.Equates:
 		return test(op, besideRecentDates(args), equatable)
-	case expr.OpLess, expr.OpLessEqual, expr.OpGreater, expr.OpGreaterEqual, expr.OpBetween:
+	case expr.Orders:
 		return test(op, besideRecentDates(args), sortable)
-	case "starts_with":
+	case expr.MatchesPrefix:
 		return test(op, args, collated(folded))
-	case expr.OpLike: // It counts characters.
+	case expr.MatchesPattern:
 		return test(op, args, collated(lowered))
-	case "least", "greatest":
+	case expr.PicksExtreme:
 		return extreme(op, args)
-	case "coalesce":
+	case expr.PicksOne:
 		return oneOf(args, func(values []*expr.Expr) (*expr.Expr, error) { return expr.Call(op, values...) })
-	case expr.OpElement:
+	case expr.TakesPart:
 		return part(expr.Call(op, args...))
+	case expr.Computes, expr.Searches, expr.Adds, expr.Multiplies, expr.Divides, expr.KeepsUnit:
+		return compute(f, args)
 	}
-	if op == "nullif" && len(args) == 2 {
-		same, err := Call(expr.OpEqual, args...)
-		if err != nil {
-			return nil, err
-		}
-		return Case(same, expr.NullValue(), args[0])
-	}
+	return nil, untreated(op)
+}
+
+func untreated(op expr.Op) error {
+	return fmt.Errorf("%s is not supported, since it is not known what it does with a value's meaning", op)
+}
+
+// compute is Call for a function that makes a new value.
+func compute(f expr.Entry, args []*expr.Expr) (*expr.Expr, error) {
+	op := f.Name
 	if ratio := ratioOf(op, args); ratio != nil {
 		e, err := expr.Call(op, args...)
 		if err != nil {
@@ -44,12 +53,12 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 		return with(e, ratio), nil
 	}
 	if slices.ContainsFunc(args, isSpan) {
-		return ofSpans(op, args)
+		return ofSpans(f, args)
 	}
 	for _, arg := range args {
 		if c := Of(arg); c.IsCoded() && arg.Type.Kind != expr.List {
 			return nil, coded(c)
-		} else if c.Collation() != "" && (op == "replace" || op == "split_part") { // These search.
+		} else if c.Collation() != "" && f.Meaning == expr.Searches {
 			return nil, c.CheckEqualAsStored()
 		}
 	}
@@ -113,11 +122,12 @@ func isZoned(e *expr.Expr) bool {
 func isSpan(e *expr.Expr) bool { return Of(e).IsSpan() }
 
 // ofSpans is Call for operands of which some are durations. A constant that is added to one counts its units.
-func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
+func ofSpans(f expr.Entry, args []*expr.Expr) (_ *expr.Expr, err error) {
+	op := f.Name
 	var ratio *table.Column
 	first, last := isSpan(args[0]), isSpan(args[len(args)-1])
 	switch divides := isDivision(op); {
-	case op == expr.OpAdd, op == expr.OpSubtract, op == expr.OpRemainder, divides && first && last:
+	case f.Meaning == expr.Adds, divides && first && last:
 		if divides {
 			ratio = table.Plain
 		}
@@ -129,7 +139,7 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 		}
 	case divides && last: // a rate for each of its units
 		ratio = table.Plain
-	case divides, op == expr.OpMultiply && first != last, op == "abs", op == "round" && first:
+	case divides, f.Meaning == expr.Multiplies && first != last, f.Meaning == expr.KeepsUnit && first:
 	case !slices.ContainsFunc(args, func(v *expr.Expr) bool { return isSpan(v) && !Of(v).IsScaled() }): // Those are numbers.
 		return Call(op, mapped(args, asNumber)...)
 	default:
@@ -152,13 +162,13 @@ func ofSpans(op expr.Op, args []*expr.Expr) (_ *expr.Expr, err error) {
 		case i == slices.Index(args, span):
 		case isSpan(arg):
 			c = c.Plus(Of(arg))
-		case op == expr.OpMultiply:
+		case f.Meaning == expr.Multiplies:
 			c = c.Scaled(factor(arg))
 		case isDivision(op):
 			c = c.Scaled(1 / factor(arg))
 		}
 	}
-	if op == expr.OpQuotient || op == expr.OpRemainder || op == "round" {
+	if e.Rounds() {
 		c = c.Truncated()
 	}
 	return like(with(span, c), e), nil
@@ -212,25 +222,32 @@ func Extract(name string, e *expr.Expr) (*expr.Expr, error) {
 	return expr.Extract(name, proleptic(e))
 }
 
-// Aggregate is expr.NewAggregate. The aggregate's value is what result makes of its column.
-func Aggregate(op expr.Op, arg, filter *expr.Expr) (a *expr.Aggregate, result func(column *expr.Expr) *expr.Expr, err error) {
-	stored := arg
-	switch {
-	case arg == nil || op == "count":
-		result = func(e *expr.Expr) *expr.Expr { return e }
-	case op == "min" || op == "max":
-		values, restore, err := extremes([]*expr.Expr{arg})
+// Aggregate is expr.Aggregate.Bind. The aggregate's value is what result makes of its column.
+func Aggregate(call expr.Aggregate) (a *expr.Aggregate, result func(column *expr.Expr) *expr.Expr, err error) {
+	if a, err = call.Bind(); err != nil {
+		return nil, nil, err
+	}
+	f, _ := expr.AggregateFunction(call.Op)
+	args := call.Args
+	switch f.Meaning {
+	case expr.Ignores:
+		return a, func(e *expr.Expr) *expr.Expr { return e }, nil
+	case expr.PicksExtreme:
+		values, restore, err := extremes(args[:1])
 		if err != nil {
 			return nil, nil, err
 		}
-		stored, result = values[0], func(e *expr.Expr) *expr.Expr { return with(restore(e), Of(arg).Chosen()) }
-	case Of(arg).IsCoded():
-		return nil, nil, coded(Of(arg))
-	case isSpan(arg):
-		result = func(e *expr.Expr) *expr.Expr { return like(arg, e) }
-	default:
-		result = func(e *expr.Expr) *expr.Expr { return computed(e, arg) }
+		call.Args = slices.Concat(values, args[1:])
+		a, err = call.Bind()
+		return a, func(e *expr.Expr) *expr.Expr { return with(restore(e), Of(args[0]).Chosen()) }, err
+	case expr.KeepsUnit:
+		if Of(args[0]).IsCoded() {
+			return nil, nil, coded(Of(args[0]))
+		}
+		if isSpan(args[0]) {
+			return a, func(e *expr.Expr) *expr.Expr { return like(args[0], e) }, nil
+		}
+		return a, func(e *expr.Expr) *expr.Expr { return computed(e, args[0]) }, nil
 	}
-	a, err = expr.NewAggregate(op, stored, filter)
-	return a, result, err
+	return nil, nil, untreated(call.Op)
 }

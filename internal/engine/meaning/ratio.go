@@ -8,7 +8,10 @@ import (
 	"lockstep/internal/engine/expr"
 )
 
-func isDivision(op expr.Op) bool { return op == expr.OpDivide || op == expr.OpQuotient }
+func isDivision(op expr.Op) bool {
+	f, _ := expr.Function(op)
+	return f.Meaning == expr.Divides
+}
 
 func isTrueRatio(e *expr.Expr) bool { return Of(e).IsTrueRatio() }
 
@@ -30,7 +33,8 @@ func (r *Ratios) Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 	if !r.True || ratioOf(op, args) == nil || slices.ContainsFunc(args, func(v *expr.Expr) bool { return !isSpan(v) || Of(v).IsScaled() }) {
 		return Call(op, args...)
 	}
-	e, err := ofSpans(op, args)
+	f, _ := expr.Function(op)
+	e, err := ofSpans(f, args)
 	if err != nil {
 		return nil, err
 	}

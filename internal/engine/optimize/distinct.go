@@ -41,14 +41,13 @@ func passesOf(calls []sql.Call) (passes []pass) {
 			plain.calls = append(plain.calls, i)
 			continue
 		}
-		at := slices.IndexFunc(passes[:min(len(passes), maxScans)], func(p pass) bool { return p.counted.Equal(c.Arg) })
+		at := slices.IndexFunc(passes[:min(len(passes), maxScans)], func(p pass) bool { return p.counted.Equal(c.Args[0]) })
 		if at < 0 {
-			at, passes = len(passes), append(passes, pass{counted: c.Arg})
+			at, passes = len(passes), append(passes, pass{counted: c.Args[0]})
 		}
 		passes[at].calls = append(passes[at].calls, i)
 	}
-	// An average that is made from partial sums would be rounded twice.
-	if passes == nil || slices.ContainsFunc(calls, func(c sql.Call) bool { return c.Op == "avg" }) {
+	if passes == nil || slices.ContainsFunc(calls, func(c sql.Call) bool { return !c.Distinct && !c.RollsUp() }) {
 		return append(passes, plain)
 	}
 	passes[0].calls = append(passes[0].calls, plain.calls...)
@@ -88,7 +87,7 @@ func (o *optimizer) adoptPass(b *sql.Aggregate, p pass) (n *node, values []*expr
 	for _, i := range p.calls {
 		switch c := b.Calls[i]; {
 		case finer == nil:
-			results[i] = o.call(n, rewriteCall(c.Aggregate, o.translate))
+			results[i] = o.call(n, c.Rewrite(o.translate))
 		case c.Distinct:
 			var passes *expr.Expr
 			if c.Filter != nil {
@@ -97,7 +96,7 @@ func (o *optimizer) adoptPass(b *sql.Aggregate, p pass) (n *node, values []*expr
 			}
 			results[i] = o.call(n, must(expr.NewAggregate("count", finer.made[len(groups)], passes)))
 		default:
-			results[i] = o.total(n, c.Aggregate, o.call(finer, rewriteCall(c.Aggregate, o.translate)))
+			results[i] = o.total(n, c.Aggregate, o.call(finer, c.Rewrite(o.translate)))
 		}
 	}
 	return n, slices.Concat(n.made, results)
@@ -119,14 +118,7 @@ func (o *optimizer) callOn(n *node, op expr.Op, arg *expr.Expr) *expr.Expr {
 	return o.call(n, must(expr.NewAggregate(op, arg, nil)))
 }
 
-// total returns a call's result for n's groups, from its results for finer ones. It is no avg.
+// total returns a call's result for n's groups, from its results for finer ones.
 func (o *optimizer) total(n *node, call *expr.Aggregate, finer *expr.Expr) *expr.Expr {
-	if call.Op != "count" {
-		return o.callOn(n, call.Op, finer)
-	}
-	return must(expr.Call("coalesce", must(expr.Cast(o.callOn(n, "sum", finer), call.Type)), must(expr.Number("0"))))
-}
-
-func rewriteCall(c *expr.Aggregate, rewrite func(*expr.Expr) *expr.Expr) *expr.Aggregate {
-	return &expr.Aggregate{Op: c.Op, Type: c.Type, Arg: rewrite(c.Arg), Filter: rewrite(c.Filter)}
+	return call.RollUp(finer, func(a *expr.Aggregate) *expr.Expr { return o.call(n, a) })
 }

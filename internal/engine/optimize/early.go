@@ -40,17 +40,17 @@ func (o *optimizer) mayGroupEarly(n *node, side int, calls []column) bool {
 	isPlainKey := func(k *expr.Expr) bool { return isSafe(k) && (isCountable(k.Type) || k.Type.Kind == expr.Varchar) }
 	survives := func(c int) bool { return !o.has(in, c) || slices.ContainsFunc(keys, o.self(c).Equal) }
 	divides := func(c column) bool {
-		switch op, arg, filter := c.call.Op, c.call.Arg, c.call.Filter; {
-		case op == "avg" || !isSafe(arg) || !isSafe(filter):
+		switch call := c.call; {
+		case !call.RollsUp() || !all(call.Inputs(), isSafe):
 			return false
-		case arg == nil: // A padded row must be known to count.
-			return filter == nil || !j.pads(side)
-		case j.pads(side) && !isColumn(arg): // Here it must be known not to.
+		case len(call.Args) == 0: // A padded row must be known to count.
+			return call.Filter == nil || !j.pads(side)
+		case j.pads(side) && !all(call.Args, isColumn): // Here it must be known not to.
 			return false
-		case op == "sum": // Floats would be rounded twice.
-			return isCountable(arg.Type)
+		case call.StateSize() == expr.FixedState && !call.Counts(): // It computes, and floats would be rounded twice.
+			return all(call.Args, func(arg *expr.Expr) bool { return isCountable(arg.Type) })
 		default:
-			return arg.Type.FitsWord() || arg.Type.Kind == expr.Varchar
+			return all(call.Args, func(arg *expr.Expr) bool { return arg.Type.FitsWord() || arg.Type.Kind == expr.Varchar })
 		}
 	}
 	return !j.keeps(side) && len(keys) > 0 && all(keys, isPlainKey) && all(calls, divides) &&
@@ -87,7 +87,7 @@ func (o *optimizer) groupTwice(n *node, side int, calls []column) {
 	}
 	for _, c := range calls {
 		value := o.call(first, c.call)
-		if c.call.Arg == nil && j.pads(side) {
+		if len(c.call.Args) == 0 && j.pads(side) {
 			value = must(expr.Call("coalesce", value, must(expr.Number("1"))))
 		}
 		value = o.total(second, c.call, value)

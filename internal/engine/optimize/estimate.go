@@ -19,22 +19,20 @@ func (o *optimizer) estimated(n *node) *node {
 	for _, in := range n.inputs {
 		n.rows += in.rows
 	}
-	switch n.op {
-	case scanning:
-		n.rows = n.scan.passing()
-	case filtering:
-		n.rows *= unsampled
-	case joining:
-		n.rows = o.joinRows(n)
-	case grouping:
-		n.rows = min(n.rows, o.distinct(mapped(n.made, func(c *expr.Expr) *expr.Expr { return o.inline(n, c) })))
-	case sorting:
-		if n.order.Limit != nil {
-			n.rows = min(n.rows, float64(*n.order.Limit))
-		}
-	}
+	n.rows = n.traits().rows(o, n)
 	n.rows = min(max(n.rows, 1), mostRows)
 	return n
+}
+
+func (o *optimizer) groupRows(n *node) float64 {
+	return min(n.rows, o.distinct(mapped(n.made, func(c *expr.Expr) *expr.Expr { return o.inline(n, c) })))
+}
+
+func (*optimizer) sortRows(n *node) float64 {
+	if n.order.Limit == nil {
+		return n.rows
+	}
+	return min(n.rows, float64(*n.order.Limit))
 }
 
 // joinRows also sets matched. It takes the keys of the table that has fewer to be among the other's, and earlier joins to have dropped keys at random.
@@ -152,9 +150,9 @@ func (o *optimizer) weighCarried(output []*expr.Expr) {
 	want(output...)
 	for i, c := range slices.Backward(o.columns) { // A value reads only earlier columns.
 		switch {
-		case !wanted[i] && c.maker.op != grouping:
+		case !wanted[i] && !c.maker.traits().summarizes:
 		case c.call != nil:
-			want(c.call.Arg, c.call.Filter)
+			want(c.call.Inputs()...)
 		case c.maker.op != scanning:
 			want(c.value)
 		case isColumn(c.value):
@@ -168,7 +166,7 @@ func carriedBytes(n *node) (bytes float64) {
 	if n.op == scanning {
 		return n.scan.carried
 	}
-	for i := 0; i < len(n.inputs) && n.op != grouping; i++ {
+	for i := 0; i < len(n.inputs) && !n.traits().summarizes; i++ {
 		bytes += carriedBytes(n.inputs[i])
 	}
 	return bytes
@@ -179,15 +177,11 @@ func (o *optimizer) chooseSampled(n *node) {
 	wanted, want := o.flags()
 	var visit func(n *node)
 	visit = func(n *node) {
-		switch n.op {
-		case scanning:
+		if n.op == scanning {
 			want(n.conditions...)
-		case grouping:
-			want(n.made...)
-		case joining:
-			want(n.keys[left]...)
-			want(n.keys[right]...)
 		}
+		_, keys := n.together()
+		want(keys...)
 		for _, c := range n.conditions {
 			if c.Op == expr.OpEqual { // It may yet become a key.
 				want(c)

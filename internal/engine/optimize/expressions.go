@@ -75,17 +75,15 @@ func (o *optimizer) rejects(n *node, e *expr.Expr) bool {
 // isNullWith reports whether e is NULL if all of n's columns are.
 func (o *optimizer) isNullWith(n *node, e *expr.Expr) bool {
 	isNull := func(e *expr.Expr) bool { return o.isNullWith(n, e) }
-	switch e.Op {
-	case expr.OpColumn:
+	if e.Op == expr.OpColumn {
 		return o.has(n, e.Index)
-	case expr.OpIn, "nullif":
+	}
+	switch e.Nulls() {
+	case expr.FirstOperand:
 		return isNull(e.Args[0])
-	case expr.OpAnd, expr.OpOr, "coalesce", "least", "greatest":
+	case expr.AllOperands:
 		return all(e.Args, isNull)
-	case expr.OpMember, expr.OpElement, expr.OpCast, expr.OpExtract, expr.OpNot, expr.OpLike,
-		expr.OpAdd, expr.OpSubtract, expr.OpMultiply, expr.OpDivide, expr.OpQuotient, expr.OpRemainder,
-		expr.OpEqual, expr.OpNotEqual, expr.OpLess, expr.OpLessEqual, expr.OpGreater, expr.OpGreaterEqual,
-		"abs", "length", "lower", "upper", "starts_with", "substring":
+	case expr.AnyOperand:
 		return slices.ContainsFunc(e.Args, isNull)
 	}
 	return false

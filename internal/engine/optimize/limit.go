@@ -36,12 +36,12 @@ func limited(n *node, rows int64) *node {
 
 // readAtMost shortens the scans of which each row gives a row of n, since any so many of those will do.
 func (n *node) readAtMost(rows int64) {
-	switch {
+	switch scope, _ := n.together(); {
 	case n.op == scanning && n.scan.Filter == nil:
 		n.scan.Enough = rows
-	case n.op == extending, n.op == joining && n.kind == sql.Left:
+	case n.op == joining && n.kind == sql.Left:
 		n.inputs[left].readAtMost(rows)
-	case n.op == uniting && n.shared == 0:
+	case n.traits().keepsRows && scope == eachRow:
 		for _, in := range n.inputs {
 			in.readAtMost(rows)
 		}

@@ -165,32 +165,30 @@ func storedAlike(a *columnar.Schema, i int, b *columnar.Schema, j int) bool {
 
 // lower returns n's rows with at least some columns, which are in order. If a join above pads them, their fields allow NULL.
 func (o *optimizer) lower(n *node, needed []int, padded bool) relation {
-	switch n.op {
-	case scanning:
-		return o.lowerScan(n, needed, padded)
-	case filtering:
-		in := o.lower(n.inputs[0], union(needed, columnsOf(n.conditions...)), padded)
-		return in.under(&flow.Node{Map: &plan.Operator{Filter: in.bind(expr.And(n.conditions...))}}, n.rows)
-	case extending:
-		values := mapped(needed, func(c int) *expr.Expr { return o.inline(n, o.self(c)) })
-		in := o.lower(n.inputs[0], columnsOf(values...), padded)
-		if all(needed, func(c int) bool { return o.columns[c].maker != n }) {
-			return in
-		}
-		return o.compute(in, values).as(needed)
-	case joining:
-		return o.lowerJoin(n, needed, padded)
-	case grouping:
-		return o.lowerGroups(n, needed)
-	case sorting:
-		needed = union(needed, columnsOf(mapped(n.order.Keys, func(k plan.SortKey) *expr.Expr { return k.Value })...))
-		in := o.narrow(o.lower(n.inputs[0], needed, padded), needed)
-		for i, k := range n.order.Keys {
-			n.order.Keys[i].Value = in.bind(k.Value)
-		}
-		return in.under(&flow.Node{Sort: &n.order}, n.rows)
+	return n.traits().lower(o, n, needed, padded)
+}
+
+func (o *optimizer) lowerFilter(n *node, needed []int, padded bool) relation {
+	in := o.lower(n.inputs[0], union(needed, columnsOf(n.conditions...)), padded)
+	return in.under(&flow.Node{Map: &plan.Operator{Filter: in.bind(expr.And(n.conditions...))}}, n.rows)
+}
+
+func (o *optimizer) lowerExtension(n *node, needed []int, padded bool) relation {
+	values := mapped(needed, func(c int) *expr.Expr { return o.inline(n, o.self(c)) })
+	in := o.lower(n.inputs[0], columnsOf(values...), padded)
+	if all(needed, func(c int) bool { return o.columns[c].maker != n }) {
+		return in
 	}
-	return o.lowerUnion(n, needed)
+	return o.compute(in, values).as(needed)
+}
+
+func (o *optimizer) lowerSort(n *node, needed []int, padded bool) relation {
+	needed = union(needed, columnsOf(mapped(n.order.Keys, func(k plan.SortKey) *expr.Expr { return k.Value })...))
+	in := o.narrow(o.lower(n.inputs[0], needed, padded), needed)
+	for i, k := range n.order.Keys {
+		n.order.Keys[i].Value = in.bind(k.Value)
+	}
+	return in.under(&flow.Node{Sort: &n.order}, n.rows)
 }
 
 func isColumn(e *expr.Expr) bool { return e.Op == expr.OpColumn }
@@ -212,7 +210,7 @@ func (o *optimizer) computedFields(values []*expr.Expr) (fields []columnar.Field
 	return fields
 }
 
-func (o *optimizer) lowerGroups(n *node, needed []int) relation {
+func (o *optimizer) lowerGroups(n *node, needed []int, _ bool) relation {
 	results := mapped(slices.DeleteFunc(slices.Clone(needed), func(c int) bool { return o.columns[c].call == nil }), o.self)
 	if len(n.made)+len(results) == 0 {
 		results = append(results, o.callOn(n, "count", nil))
@@ -220,22 +218,22 @@ func (o *optimizer) lowerGroups(n *node, needed []int) relation {
 	groups := mapped(n.made, func(c *expr.Expr) *expr.Expr { return o.inline(n, c) })
 	read := slices.Clone(groups)
 	for _, c := range results {
-		read = append(read, o.columns[c.Index].call.Arg, o.columns[c.Index].call.Filter)
+		read = append(read, o.columns[c.Index].call.Inputs()...)
 	}
 	in := o.lower(n.inputs[0], columnsOf(read...), false)
 	spec, bytes := &plan.Aggregate{Groups: mapped(groups, in.bind)}, mapped(groups, in.bytesOf)
 	for _, c := range results {
 		call, size := o.columns[c.Index].call, 16.0
-		if call.Op == "min" || call.Op == "max" {
-			size = in.bytesOf(call.Arg)
+		if call.StateSize() != expr.FixedState {
+			size = in.bytesOf(call.Args[0])
 		}
-		spec.Calls, bytes = append(spec.Calls, rewriteCall(call, in.bind)), append(bytes, size)
+		spec.Calls, bytes = append(spec.Calls, call.Rewrite(in.bind)), append(bytes, size)
 	}
 	values := slices.Concat(n.made, results)
 	return finish(&flow.Node{Inputs: []*flow.Node{in.Node}, Aggregate: spec}, n.rows, values, o.computedFields(values), bytes)
 }
 
-func (o *optimizer) lowerUnion(n *node, needed []int) relation {
+func (o *optimizer) lowerUnion(n *node, needed []int, _ bool) relation {
 	if n.shared != 0 {
 		needed = columnsOf(n.made...)
 	}

@@ -1,6 +1,7 @@
 // Package optimize turns a bound query into the tree that package flow runs. It does no I/O.
 //
 //	tree.go, distinct.go   a tree of its own, in which a column keeps one number however often it is renamed
+//	traits.go              what the passes know of each kind of node
 //	push.go                each condition goes as far down as it may
 //	limit.go               a limit picks its rows once, and may shorten scans
 //	order.go               joins are put in order, by the estimates of estimate.go

@@ -45,37 +45,55 @@ func (o *optimizer) push(n *node, conditions []condition) *node {
 	if o.unwanted { // Scripts ask for no rows to learn the columns. Nothing is read then.
 		conditions = []condition{{Expr: expr.Bool(false)}}
 	}
-	var below []condition
-	switch n.op {
-	case scanning:
-		n.conditions = tested(conditions)
-		n.scan.Filter = o.inline(n, expr.And(n.conditions...))
-		return n
-	case filtering:
-		return o.push(n.inputs[0], append(required(n.conditions), conditions...))
-	case joining:
-		return o.pushJoin(n, conditions)
-	case uniting:
-		if o.unwanted {
-			n.shared = 0
-		}
-		below, conditions = divide(conditions, func(e *expr.Expr) bool { return n.shared == 0 && o.afford(terms(e)*(len(n.inputs)-1)) })
-		for i, in := range n.inputs {
-			n.inputs[i] = o.push(in, mapped(below, func(c condition) condition { return condition{n.inBranch(i, c.Expr), c.hint} }))
-		}
-	case sorting:
-		if n.order.Limit != nil {
-			n = limited(o.push(n.inputs[0], nil), *n.order.Limit)
-			break
-		}
-		n.inputs[0], conditions = o.push(n.inputs[0], conditions), nil
-	case extending, grouping:
-		if n.op == extending || len(n.made) > 0 { // With no groups, there is a row even if none passes.
-			below, conditions = divide(conditions, func(e *expr.Expr) bool { return o.affordInline(n, e) })
-		}
-		n.inputs[0] = o.push(n.inputs[0], mapped(below, func(c condition) condition { return condition{o.inline(n, c.Expr), c.hint} }))
+	return n.traits().push(o, n, conditions)
+}
+
+// passes reports whether a condition on n's rows may be tested on its input instead. It must then keep or drop all rows that n needs together.
+func (o *optimizer) passes(n *node, e *expr.Expr) bool {
+	switch scope, keys := n.together(); scope {
+	case eachRow:
+		return o.affordInline(n, e)
+	case equalKeys:
+		return all(e.Columns(), func(c int) bool { return slices.ContainsFunc(keys, o.self(c).Equal) }) && o.affordInline(n, e)
+	}
+	return false
+}
+
+// pushThrough is push for any node of one input that has no conditions of its own.
+func (o *optimizer) pushThrough(n *node, conditions []condition) *node {
+	below, conditions := divide(conditions, func(e *expr.Expr) bool { return o.passes(n, e) })
+	n.inputs[0] = o.push(n.inputs[0], mapped(below, func(c condition) condition { return condition{o.inline(n, c.Expr), c.hint} }))
+	return filtered(n, tested(conditions))
+}
+
+func (o *optimizer) pushScan(n *node, conditions []condition) *node {
+	n.conditions = tested(conditions)
+	n.scan.Filter = o.inline(n, expr.And(n.conditions...))
+	return n
+}
+
+func (o *optimizer) pushFilter(n *node, conditions []condition) *node {
+	return o.push(n.inputs[0], append(required(n.conditions), conditions...))
+}
+
+func (o *optimizer) pushUnion(n *node, conditions []condition) *node {
+	if o.unwanted {
+		n.shared = 0
+	}
+	scope, _ := n.together()
+	below, conditions := divide(conditions, func(e *expr.Expr) bool { return scope == eachRow && o.afford(terms(e)*(len(n.inputs)-1)) })
+	for i, in := range n.inputs {
+		n.inputs[i] = o.push(in, mapped(below, func(c condition) condition { return condition{n.inBranch(i, c.Expr), c.hint} }))
 	}
 	return filtered(n, tested(conditions))
+}
+
+func (o *optimizer) pushSort(n *node, conditions []condition) *node {
+	if scope, _ := n.together(); scope == allRows {
+		return filtered(limited(o.push(n.inputs[0], nil), *n.order.Limit), tested(conditions))
+	}
+	n.inputs[0] = o.push(n.inputs[0], conditions)
+	return n
 }
 
 // isEmpty reports whether n gives no rows, whatever the tables hold.
@@ -86,11 +104,12 @@ func (n *node) isEmpty() bool {
 	never := n.order.Limit != nil && *n.order.Limit == 0 || slices.ContainsFunc(n.conditions, func(c *expr.Expr) bool {
 		return len(c.Columns()) == 0 && !must(expr.NewPruner(c, nil)).MayPass(1, nil)[0]
 	})
-	switch {
+	switch scope, _ := n.together(); {
 	case n.op == joining:
 		alone := func(side int) bool { return n.keeps(side) && !n.inputs[side].isEmpty() }
 		never = (never || slices.ContainsFunc(n.inputs, (*node).isEmpty)) && !alone(left) && !alone(right)
-	case n.op != scanning && (n.op != grouping || len(n.made) > 0):
+	case n.traits().summarizes && scope == allRows: // It has a row even if there is none.
+	case len(n.inputs) > 0:
 		never = never || all(n.inputs, (*node).isEmpty)
 	}
 	n.empty = &never
@@ -198,9 +217,9 @@ func (o *optimizer) narrowKind(n *node, after []condition) {
 }
 
 // sink adds to below what some conditions say of one input of a join, and returns those that must still be tested.
-// AllRows says that they would be given every row of that input anyway.
-func (o *optimizer) sink(conditions []condition, in *node, allRows bool, below *[]condition) []condition {
-	moved, stayed := divide(conditions, func(e *expr.Expr) bool { return o.within(in, e) && (allRows || !e.MayFail()) })
+// GivenAll says that they would be given every row of that input anyway.
+func (o *optimizer) sink(conditions []condition, in *node, givenAll bool, below *[]condition) []condition {
+	moved, stayed := divide(conditions, func(e *expr.Expr) bool { return o.within(in, e) && (givenAll || !e.MayFail()) })
 	*below = append(*below, moved...)
 	for _, c := range stayed {
 		if part := o.implied(in, c.Expr); part != nil && o.afford(terms(part)) {
@@ -260,7 +279,7 @@ func (o *optimizer) known(n *node, column int) (facts []*expr.Expr) {
 		facts = about(column, n.conditions)
 	}
 	if c := o.columns[column]; c.maker == n {
-		if n.op != grouping || c.value == nil || c.value.Op != expr.OpColumn {
+		if !n.traits().summarizes || c.value == nil || c.value.Op != expr.OpColumn {
 			return facts
 		}
 		column = c.value.Index

@@ -11,18 +11,6 @@ import (
 	"lockstep/internal/engine/sql"
 )
 
-type operation int
-
-const (
-	scanning operation = iota
-	filtering
-	extending // adds columns to its input's
-	joining
-	grouping
-	sorting // also a limit
-	uniting
-)
-
 // The inputs of a join.
 const left, right = 0, 1
 

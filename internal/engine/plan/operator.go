@@ -49,7 +49,7 @@ func (o *Operator) Expressions() []*expr.Expr {
 	if a := cmp.Or(o.Combine, o.Merge); a != nil {
 		all = append(all, a.Groups...)
 		for _, call := range a.Calls {
-			all = append(all, call.Arg, call.Filter)
+			all = append(all, call.Inputs()...)
 		}
 	}
 	if order := cmp.Or(o.Top, o.Sample, o.Place, o.Sort); order != nil {

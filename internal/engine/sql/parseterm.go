@@ -2,7 +2,6 @@ package sql
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -228,10 +227,12 @@ func (p *parser) call() *term {
 		return parenthesized(p, p.extract)
 	case name.key == "substring":
 		return t.over(parenthesized(p, p.substring)...)
-	case slices.Contains(expr.Aggregates, expr.Op(t.text)):
+	}
+	if _, ok := expr.AggregateFunction(expr.Op(t.text)); ok {
 		return p.aggregate(t)
-	case !slices.Contains(expr.Functions, expr.Op(t.text)):
-		refuse(t.at, "the function %.40q is not supported: there are %s", name.text, listed(slices.Concat(expr.Aggregates, expr.Functions, []expr.Op{"cast", "extract"}), "and"))
+	}
+	if f, _ := expr.Function(expr.Op(t.text)); !f.IsCalled(expr.Op(t.text)) {
+		refuse(t.at, "the function %.40q is not supported: docs/functions.md lists those that are", name.text)
 	}
 	return t.over(parenthesized(p, p.expressions)...)
 }

@@ -51,7 +51,7 @@ var refusals = map[string]string{
 	"SELECT s[1^:2] FROM t":                  `"]"`,
 	"SELECT n::INT^[1] FROM t":               "FROM",
 	"SELECT n::^JSON FROM t":                 "VARCHAR",
-	"SELECT ^median(n) FROM t":               "avg, count",
+	"SELECT ^entropy(n) FROM t":              "docs/functions.md",
 	"SELECT ^lower(n) FROM t":                "BIGINT",
 	"SELECT sum(^DISTINCT n) FROM t":         "only in count",
 	"SELECT sum(n) ^OVER () FROM t":          "window",

@@ -74,7 +74,7 @@ func (k *block) joinCorrelated(kind JoinKind, t *term, inner *block) Node {
 	zero, _ := expr.Number("0")
 	counts := map[int]*expr.Expr{}
 	for i, c := range g.callsOut {
-		if g.calls[i].Op == "count" {
+		if g.calls[i].Counts() {
 			counts[c.Index] = call(t.at, "coalesce", c, zero)
 		}
 	}

@@ -52,20 +52,20 @@ func (b *binder) add(g *grouping, call Call) *expr.Expr {
 
 // addCall returns the value of an aggregate.
 func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
-	var arg, filter *expr.Expr
+	written := expr.Aggregate{Op: expr.Op(t.text)}
 	if t.args[0].kind != starTerm {
-		arg = b.typed(t.args[0], nil)
+		written.Args = append(written.Args, b.typed(t.args[0], nil))
 	}
 	if len(t.args) > 1 {
-		filter = b.typed(t.args[1], nil)
+		written.Filter = b.typed(t.args[1], nil)
 	}
 	if t.distinct {
-		arg = groupKey(t.at, arg)
+		written.Args[0] = groupKey(t.at, written.Args[0])
 	}
-	a, result, err := meaning.Aggregate(expr.Op(t.text), arg, filter)
+	a, result, err := meaning.Aggregate(written)
 	check(t.at, err)
 	value := result(b.add(g, Call{a, t.distinct}))
-	if filter != nil || g.groups == nil { // It may be of no rows.
+	if a.Filter != nil || g.groups == nil { // It may be of no rows.
 		value = meaning.Padded(value)
 	}
 	g.columns[t.shape] = value

@@ -47,8 +47,9 @@ func (c *Combine) Of(in op.Rows) op.Rows {
 		inputs.Bind(e)
 	}
 	for _, call := range c.Calls {
-		inputs.Bind(call.Arg)
-		inputs.Bind(call.Filter)
+		for _, e := range call.Inputs() {
+			inputs.Bind(e)
+		}
 	}
 	if len(inputs.Fields) == 0 {
 		inputs.Add(0)

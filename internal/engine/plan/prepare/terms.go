@@ -2,9 +2,7 @@ package prepare
 
 import (
 	"fmt"
-	"slices"
 
-	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
 )
@@ -17,25 +15,8 @@ func pack(n *flow.Node, seen map[*flow.Node]bool) int64 {
 
 // packBelow is pack, and first returns the terms that are held together with the node's own.
 func packBelow(n *flow.Node, seen map[*flow.Node]bool) (terms, most int64) {
-	var all []*expr.Expr
-	switch seen[n] = true; {
-	case n.Scan != nil:
-		all = append(all, n.Scan.Filter)
-	case n.Map != nil:
-		all = append(slices.Clip(n.Map.Compute), n.Map.Filter)
-	case n.Join != nil:
-		all = append(all, n.Join.Condition)
-	case n.Aggregate != nil:
-		all = append(all, n.Aggregate.Groups...)
-		for _, call := range n.Aggregate.Calls {
-			all = append(all, call.Arg, call.Filter)
-		}
-	case n.Sort != nil:
-		for _, key := range n.Sort.Keys {
-			all = append(all, key.Value)
-		}
-	}
-	for _, e := range all {
+	seen[n] = true
+	for _, e := range n.Expressions() {
 		e.Pack()
 		terms += e.Terms()
 	}

@@ -1,0 +1,81 @@
+package expr
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockstep/internal/data/columnar"
+)
+
+// structural returns the operations that no query calls by name. Each has a function that builds it.
+func structural() []function {
+	internal := func(op Op) Entry { return Entry{Name: op, Meaning: Internal} }
+	return []function{
+		{Entry: internal(OpColumn), lazy: compiler.read, nulls: NoOperand, fails: neverFails},
+		{Entry: internal(OpNull), lazy: func(_ compiler, e *Expr) kernel { return repeat(oneNull(e.Type)) }, nulls: NoOperand, fails: neverFails},
+		{Entry: internal(OpConstant), lazy: compiler.constant, nulls: NoOperand, fails: func(e *Expr) bool { return !e.Literal && e.Type.Kind != Varchar }},
+		{Entry: internal(OpMember), lazy: compiler.member, nulls: AnyOperand, fails: neverFails},
+		{Entry: internal(OpCase), lazy: compiler.cases, nulls: NoOperand, guards: true, fails: neverFails},
+		{
+			Entry: internal(OpCast), kernel: func(e *Expr) operation { return caster(e.Args[0].Type, e.Type) }, bytes: copiesBytes,
+			fails: func(e *Expr) bool { return castMayFail(e.Args[0].Type, e.Type) },
+		},
+		{Entry: internal(OpExtract), kernel: func(e *Expr) operation { return extractor(e.Text) }, fails: neverFails},
+		{Entry: internal(OpKey), kernel: fixed(keyOperation), bytes: copiesBytes, fails: mayFail},
+		{Entry: internal(OpPartition), kernel: partitioner, bytes: copiesBytes, fails: mayFail},
+		{Entry: internal(OpNumbered), kernel: func(*Expr) operation { return numberer() }, bytes: copiesBytes, fails: mayFail},
+		{Entry: internal(OpRanked), kernel: func(e *Expr) operation { return ranker(e.Text) }, bytes: copiesBytes, fails: mayFail},
+		{
+			Entry: internal(OpProleptic), nulls: AnyOperand, fails: mayFail,
+			lazy: func(c compiler, e *Expr) kernel { return toProleptic(e.Type, e.Text, c.compile(e.Args[0])) },
+		},
+		{
+			Entry: internal(OpTrueIfFails), nulls: NoOperand, fails: neverFails,
+			lazy: func(c compiler, e *Expr) kernel { return trueIfFails(c.condition(e.Args[0])) },
+		},
+	}
+}
+
+// read returns the kernel of an expression that has a Path.
+func (c compiler) read(e *Expr) kernel {
+	if c.given == nil {
+		return c.layout(e.Path()).reader(e.Type)
+	}
+	out := new(vector)
+	return func(_ []columnar.Column, rows []int32) *vector { return out.pick(c.given, rows) }
+}
+
+func (compiler) constant(e *Expr) kernel {
+	text := &vector{kind: Varchar, n: 1, data: []byte(e.Text), starts: []int{0}, ends: []int{len(e.Text)}}
+	return strict(e.Type, caster(Type{Kind: Varchar}, e.Type), repeat(text))
+}
+
+func (c compiler) member(e *Expr) kernel {
+	whole := c.compile(e.Args[0])
+	return func(columns []columnar.Column, rows []int32) *vector { return whole(columns, rows).children[e.Index] }
+}
+
+func (c compiler) cases(e *Expr) kernel {
+	args := make([]kernel, len(e.Args))
+	for i, arg := range e.Args {
+		if i%2 == 0 && i < len(args)-1 {
+			args[i] = c.condition(arg)
+		} else {
+			args[i] = c.compile(arg)
+		}
+	}
+	return choose(c.patchwork(e.Type), args)
+}
+
+// Member returns a member of a struct.
+func Member(e *Expr, name string) (*Expr, error) {
+	if e.Type.Kind != Struct || e.Type.Variant {
+		return nil, fmt.Errorf("a value of type %v has no members", e.Type)
+	}
+	i := slices.IndexFunc(e.Type.Names, func(other string) bool { return columnar.SameName(name, other) })
+	if i < 0 {
+		return nil, fmt.Errorf("the struct has no member %q; it has %s", name, strings.Join(e.Type.Names, ", "))
+	}
+	return &Expr{Op: OpMember, Type: e.Type.Children[i], Args: []*Expr{e}, Index: i}, nil
+}

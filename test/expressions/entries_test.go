@@ -1,0 +1,203 @@
+package expressions_test
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep/internal/data/columnar"
+	ct "lockstep/internal/data/columnar/columnartest"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/sql"
+	"lockstep/test/duck"
+)
+
+// calls has those of each entry that are tried, with ; between them. @ is each of its names, and $ with a letter each column of one of the classes.
+var calls = map[expr.Op]string{
+	"and": "$b AND $b", "or": "$b OR $b", "not": "NOT $b", "is null": "$x IS NULL",
+	"=": "$x = $x", "<>": "$x <> $x", "<": "$x < $x", "<=": "$x <= $x", ">": "$x > $x", ">=": "$x >= $x",
+	"in": "$x IN ($x, $x);$i NOT IN (1, 2);$s IN ('a', NULL)", "between": "$x BETWEEN $x AND $x",
+	"coalesce": "@($x, $x, $x)", "nullif": "@($x, $x)", "least": "@($x, $x, $x)", "greatest": "@($x, $x, $x)", "[]": "$l[$k]",
+
+	"+": "+$n;$n + $n;$t + $k;$t + INTERVAL 13 MONTH;INTERVAL 25 HOUR + $t", "-": "-$n;$n - $n;$t - $t;$t - $k;$t - INTERVAL 13 MONTH",
+	"*": "$n * $n", "/": "$n / $n", "//": "$n // $n;$n // 2", "%": "$n % $n;$n % 2",
+	"abs": "@($n)", "round": "@($n);@($n, $k);@($n, 1);@($n, -1)",
+
+	"||": "$s || $s || $s;$x || 'a'", "like": "$s LIKE $s;$s LIKE '%b%'", "starts_with": "@($s, $s)", "length": "@($s);@($l)", "lower": "@($s)", "upper": "@($s)",
+	"substring": "@($s, $k);@($s, $k, $k);@($s, 2, 3)", "replace": "@($s, $s, $s)", "split_part": "@($s, $s, $k)",
+
+	"count": "@($x);count(*)", "sum": "@($n);@($b)", "avg": "@($n)", "min": "@($x)", "max": "@($x)",
+}
+
+// classes says which of edgeColumns each letter stands for.
+var classes = map[byte]func(t expr.Type, column int) bool{
+	'x': func(_ expr.Type, column int) bool { return column < len(columns) },
+	'b': ofKinds(expr.Boolean, expr.Boolean), 'n': ofKinds(expr.TinyInt, expr.Double), 'i': ofKinds(expr.TinyInt, expr.UBigInt),
+	's': ofKinds(expr.Varchar, expr.Varchar), 't': ofKinds(expr.Date, expr.Time), 'l': ofKinds(expr.List, expr.List),
+	'k': func(_ expr.Type, column int) bool { return column == 3 }, // small integers
+}
+
+func ofKinds(first, last expr.Kind) func(expr.Type, int) bool {
+	return func(t expr.Type, column int) bool { return first <= t.Kind && t.Kind <= last && column < len(columns) }
+}
+
+var edgeColumns = columns
+
+// edgeTable has each of edgeColumns three times. The first two copies have every pair of its values and NULL.
+func edgeTable(t *testing.T) *table {
+	const side = 24
+	var selected []string
+	for nth, place := range []string{fmt.Sprint("id % ", side), fmt.Sprint("id // ", side), "(hash(id) % 1000)::BIGINT"} {
+		for i, c := range edgeColumns {
+			values := []string{"NULL"}
+			for value := range strings.SplitSeq(c[1], "|") {
+				values = append(values, duck.Quote(value))
+			}
+			if len(values) > side {
+				t.Fatalf("column %d has too many values", i)
+			}
+			selected = append(selected, fmt.Sprintf("[%s][1 + %s %% %d]::%s AS c%d", strings.Join(values, ", "), place, len(values), c[0], nth*len(edgeColumns)+i))
+		}
+	}
+	tb := &table{db: openDuck(t), dir: t.TempDir()}
+	tb.load(t, fmt.Sprintf("SELECT %s, id FROM range(%d) _(id)", strings.Join(selected, ", "), side*side), func(b *columnar.Batch) { tb.batch = b })
+	run(t, tb.db, "PRAGMA disable_optimizer")
+	return tb
+}
+
+var placeholder = regexp.MustCompile(`\$[a-z]`)
+
+// filled returns a call for each choice of a column for each of its letters.
+func (tb *table) filled(template string) (all []string) {
+	first := placeholder.FindString(template)
+	if first == "" {
+		return []string{template}
+	}
+	for i, t := range expr.TypesOf(tb.schema)[:len(edgeColumns)] {
+		if !classes[first[1]](t, i) {
+			continue
+		}
+		text := template
+		for strings.Contains(text, first) {
+			nth := len(chosenColumn.FindAllString(text, -1)) % 3
+			text = strings.Replace(text, first, fmt.Sprint("c", nth*len(edgeColumns)+i), 1)
+		}
+		all = append(all, tb.filled(text)...)
+	}
+	return all
+}
+
+var chosenColumn = regexp.MustCompile(`\bc\d+`)
+
+func TestEveryEntryIsAsInDuckDBOnEdgeValues(t *testing.T) {
+	for _, section := range expr.Catalogue() {
+		t.Run(section.Title, func(t *testing.T) {
+			t.Parallel()
+			tb := edgeTable(t)
+			for _, entry := range section.Entries {
+				t.Run(string(entry.Name), func(t *testing.T) { tb.compareEntry(t, entry) })
+			}
+		})
+	}
+}
+
+func (tb *table) compareEntry(t *testing.T, entry expr.Entry) {
+	if calls[entry.Name] == "" {
+		t.Fatal("it has no calls to try")
+	}
+	for n, name := range append([]expr.Op{entry.Name}, entry.Aliases...) {
+		tried := false
+		for template := range strings.SplitSeq(calls[entry.Name], ";") {
+			if n > 0 && (tried || !strings.Contains(template, "@")) {
+				continue
+			}
+			compared := 0
+			var refusal error
+			for _, text := range tb.filled(strings.ReplaceAll(template, "@", string(name))) {
+				statement, err := sql.Parse("SELECT " + text + " FROM t")
+				ct.Check(t, err)
+				q, err := statement.Bind(map[string]*columnar.Schema{"t": tb.schema})
+				if refusal = cmp.Or(refusal, err); err != nil {
+					continue
+				}
+				if compared++; n > 0 && compared > 3 {
+					break
+				}
+				if difference := tb.compareCall(t, text, q); difference != "" {
+					t.Errorf("%s: %.1500s", text, difference)
+				}
+			}
+			if tried = true; compared == 0 {
+				t.Errorf("%s is refused for every type: %v", template, refusal)
+			}
+		}
+		if !tried {
+			t.Errorf("no call has the name %s", name)
+		}
+	}
+}
+
+func (tb *table) compareCall(t *testing.T, text string, q *sql.Query) (difference string) {
+	var name string
+	if tb.db.QueryRow("SELECT column_name FROM (DESCRIBE SELECT "+text+" FROM t)").Scan(&name) == nil && name != q.Names[0] {
+		return fmt.Sprintf("its column is called %s, and DuckDB's %s", q.Names[0], name)
+	}
+	selected := q.Root.(*sql.Project)
+	if a, ok := selected.Input.(*sql.Aggregate); ok {
+		return tb.compareEdgeGroups(t, text, a.Calls[0].Aggregate)
+	}
+	e := selected.Values[0]
+	return cmp.Or(tb.compareExpression(t, term{"(" + text + ")", e}), tb.checkClaims(t, e))
+}
+
+// checkClaims tests what the optimizer is told of an expression.
+func (tb *table) checkClaims(t *testing.T, e *expr.Expr) string {
+	if !e.MayFail() && tb.fails(t, e) {
+		return "it fails, and its entry says that it cannot"
+	}
+	var nulls []*expr.Expr
+	for _, arg := range e.Args {
+		nulls = append(nulls, must(expr.Call(expr.OpIsNull, arg)))
+	}
+	switch e.Nulls() {
+	case expr.NoOperand:
+		return ""
+	case expr.FirstOperand:
+		nulls = nulls[:1]
+	case expr.AnyOperand:
+		nulls = []*expr.Expr{must(expr.Call(expr.OpOr, nulls...))}
+	}
+	wrong := must(expr.Compile(expr.And(append(nulls, must(expr.Call(expr.OpNot, must(expr.Call(expr.OpIsNull, e)))))...), tb.schema))
+	for _, row := range tb.rows() {
+		if rows, _ := wrong.Select(nil, tb.batch, []int32{row}); len(rows) > 0 {
+			return "it is not NULL where its entry says, for" + tb.spellRow(t, int(row), e.Columns())
+		}
+	}
+	return ""
+}
+
+// compareEdgeGroups tries large groups, and small ones that have few of the values or none.
+func (tb *table) compareEdgeGroups(t *testing.T, text string, a *expr.Aggregate) string {
+	for _, groups := range []int{1, 24, 203, 400} {
+		if difference := tb.compareAggregate(t, text, chosenColumn.FindString(text), a, groups); difference != "" {
+			return fmt.Sprintf("in %d groups, %s", groups, difference)
+		}
+		var results [2][]string
+		for i := range results {
+			rows, result := slices.Clone(tb.rows()), columnar.NewBatch(columnar.SchemaOf(a.Type.Field("v")))
+			if i > 0 {
+				slices.Reverse(rows)
+			}
+			if tb.aggregate(t, a, groups, rows, 1+6*i, result) == nil {
+				results[i] = ct.Spell(result)
+			}
+		}
+		if !slices.Equal(results[0], results[1]) {
+			return fmt.Sprintf("in %d groups, it depends on the order of the rows", groups)
+		}
+	}
+	return ""
+}
