@@ -73,6 +73,7 @@ gen has not finished. The workloads are:
 	flags.Int64Var(&spec.Samples, "samples", 0, "rows in the small table; nightly has 3 to every 20 variants")
 	flags.Uint64Var(&spec.Seed, "seed", 0, "seed (default: a new one)")
 	flags.StringVar((*string)(&spec.Keys), "keys", "", fmt.Sprintf("how keys are spread, one of %v (default: zipf for nightly, otherwise uniform)", workload.Shapes))
+	flags.Int64Var(&spec.Share, "share", 0, "repeat keys within so many variants as the main job does within one worker's 6 million (default: as the samples make them)")
 	flags.Int64Var(&spec.FileRows, "file-rows", 0, "rows in a file (default: a million, or more for a huge table)")
 	flags.Int64Var(&spec.VariantFiles, "variant-files", 0, "files of the large table, equal in rows (default: by --file-rows)")
 	flags.Int64Var(&spec.SampleFiles, "sample-files", 0, "files of the small table, likewise")

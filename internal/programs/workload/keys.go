@@ -81,18 +81,46 @@ func (k keyGenerator) variant(row int64, d *rowRandom) (int64, bool) {
 		return k.of(k.popular(0)), true
 	case k.Keys == Medium && d.below(2) == 0:
 		return k.of(k.popular(d.below(500))), true
+	case k.Share > 0:
+		return k.of(k.asInMainJob(row, d)), true
 	case k.Samples == 0 || d.below(10) == 0:
 		return k.of(k.Samples + d.below(k.Samples+1)), true
 	case k.Keys == Zipf:
-		// Inverts the density 1/x between 1/2 and Samples+1/2.
-		place := int64(math.Exp(d.fraction()*k.logSpan)/2+0.5) - 1
-		return k.of(k.popular(place)), true
+		return k.of(k.popular(zipfPlace(d, k.logSpan))), true
 	}
 	subject := d.below(k.Samples)
 	if k.sampleGap > 0 && subject%k.sampleGap == 0 {
 		subject++ // that row has the heavy key instead of its own
 	}
 	return k.of(subject), true
+}
+
+// zipfPlace inverts the density 1/x between 1/2 and the number of keys plus 1/2, whose ratio has the logarithm logSpan.
+func zipfPlace(d *rowRandom, logSpan float64) int64 {
+	return int64(math.Exp(d.fraction()*logSpan)/2+0.5) - 1
+}
+
+// The main job has mainSamples, and each of its workers has mainShare variants.
+const mainSamples, mainShare = 900_000_000, 6_000_000
+
+var mainLogSpan = math.Log(2*mainSamples + 1)
+
+// asInMainJob returns a variant's subject if Share is set. It draws a key of the main job, and fits that into the small table.
+func (k keyGenerator) asInMainJob(row int64, d *rowRandom) int64 {
+	if d.below(10) == 0 {
+		return k.Samples + d.below(mainSamples)
+	}
+	// A share that is n times smaller sees each key as often if n keys become one. The commonest
+	// stay apart, or one would be far too hot, and they are too few to change the number of keys.
+	place, apart := zipfPlace(d, mainLogSpan), 4*mainShare/k.Share
+	if place > apart {
+		place = apart + (place-apart)*k.Share/mainShare
+	}
+	// A key beyond these hardly ever comes twice in a share, so the row's number can choose it.
+	if common := k.Samples / 2; place >= common {
+		place = common + row%(k.Samples-common)
+	}
+	return k.popular(place)
 }
 
 // popular returns the subject at a place in the order of popularity, so that

@@ -61,6 +61,9 @@ type Spec struct {
 	Seed     uint64   `json:"seed"`
 	// Keys, if empty, is Zipf for Nightly and Uniform for the others.
 	Keys KeyShape `json:"keys,omitempty"`
+	// Share, if not zero, makes Zipf keys repeat within any so many variants as they do within
+	// the 6 million that a worker has in the main job. Small tables would otherwise repeat them more.
+	Share int64 `json:"share,omitempty"`
 	// FileRows is the most rows in a file. Zero means a million, or as many as
 	// keep a table to 4,096 files.
 	FileRows int64 `json:"file_rows,omitempty"`
@@ -86,6 +89,9 @@ func (s Spec) Check(ctx context.Context) error {
 	}
 	if shapes := s.Workload.shapes(); s.Keys != "" && !slices.Contains(shapes, s.Keys) {
 		return fmt.Errorf("this workload has no key shape %q: choose from %v", s.Keys, shapes)
+	}
+	if s.Share != 0 && (s.Share < 0 || s.Share > mainShare || s.Samples < 2*s.Share || newKeyGenerator(s).Keys != Zipf) {
+		return fmt.Errorf("a share needs zipf keys, at most %d rows, and twice as many samples as it has rows", mainShare)
 	}
 	if codecs := []parquet.Codec{parquet.Snappy, parquet.Zstd, parquet.Uncompressed}; s.Codec != "" && !slices.Contains(codecs, s.Codec) {
 		return fmt.Errorf("there is no codec %q: choose from %v", s.Codec, codecs)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -162,7 +163,7 @@ func TestEachTableHasTheFilesThatAreAskedForAndTheSameRows(t *testing.T) {
 	}
 }
 
-// The scale model rests on this. The sizes are those of a file of each table of the main job.
+// The model of the main job rests on this. The sizes are those of a file of each table of the main job.
 func TestASixteenthOfAFileHasAsManyRowGroupsAtASixteenthOfTheirSize(t *testing.T) {
 	const variants, samples = 6_000_000_000 / 4096, 1_000_000
 	whole := generate(t, workload.Spec{Variants: variants, Samples: samples, VariantFiles: 1})
@@ -170,6 +171,31 @@ func TestASixteenthOfAFileHasAsManyRowGroupsAtASixteenthOfTheirSize(t *testing.T
 	for _, table := range []string{"variants", "samples"} {
 		if want, got := rowGroups(t, whole, table), rowGroups(t, small, table); !slices.Equal(got, want) {
 			t.Errorf("%s has %v row groups, not %v", table, got, want)
+		}
+	}
+}
+
+// mainJobKeys returns how many different keys so many variants of the main job are expected to have.
+func mainJobKeys(rows float64) float64 {
+	const samples, step = 9e8, 1.001
+	keys := rows / 10 // those that match nothing
+	for x := 0.5; x < samples; x *= step {
+		keys -= x * (step - 1) * math.Expm1(-0.9*rows/x/math.Log(2*samples))
+	}
+	return keys
+}
+
+func TestAShareRepeatsKeysAsAWorkerOfTheMainJobSeesThem(t *testing.T) {
+	const shrink, share = 64, 6_000_000 / 64
+	spec := generate(t, workload.Spec{Variants: 2 * share, Samples: 2 * share, Share: share})
+	variants, _ := read(t, spec, "variants")
+	for _, rows := range []int{share, share / 4} {
+		counts := countKeys(variants[share/2:][:rows])
+		if got, want := float64(len(counts)), mainJobKeys(float64(rows*shrink))/shrink; math.Abs(got/want-1) > 0.06 {
+			t.Errorf("%d rows have %v keys, and should have about %.0f", rows, got, want)
+		}
+		if top := float64(slices.Max(slices.Collect(maps.Values(counts)))) / float64(rows); top < 0.04 || top > 0.055 {
+			t.Errorf("the commonest key is on %.3f of %d rows", top, rows)
 		}
 	}
 }
