@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 
 HERE = pathlib.Path(__file__).resolve().parent
 ROOT = HERE.parent
@@ -41,28 +42,48 @@ class Data:
     s3: bool = False
     workload: str = "nightly"
     samples: int = 0  # by default, three to twenty variants
+    flags: tuple = ()  # more for gen
 
     @property
     def on(self):
         return "chrom,pos,ref,alt" if self.workload == "alleles" else "sample_id"
 
 
-def go_build(output, package, where):
+def go_build(output, package, where, *flags):
     env = dict(os.environ, CGO_ENABLED="0")
-    subprocess.run(["go", "build", "-buildvcs=false", "-o", output, package], cwd=where, env=env, check=True)
+    subprocess.run(["go", "build", "-buildvcs=false", *flags, "-o", output, package], cwd=where, env=env, check=True)
     return output
 
 
-def build_commit(commit):
+@contextlib.contextmanager
+def source_of(commit: str) -> Iterator[pathlib.Path]:
     """Each version brings its own lab. If ports/ has a patch for the commit, that gives it today's model."""
-    name = subprocess.run(["git", "rev-parse", f"{commit}^{{commit}}"], cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
-    with tempfile.TemporaryDirectory() as source:
+    name = subprocess.run(["git", "rev-parse", f"{commit}^{{commit}}"], cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout.strip()
+    source = BUILD / f"_{name}"  # Go's cache goes by the path, and ./... passes over this one.
+    source.mkdir(parents=True, exist_ok=True)
+    try:
         archive = subprocess.run(["git", "archive", commit], cwd=ROOT, stdout=subprocess.PIPE, check=True)
         subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
         for port in (HERE / "ports").glob("*.patch"):
             if name.startswith(port.stem):
                 subprocess.run(["patch", "-s", "-p1", "-i", port], cwd=source, check=True)
+        yield source
+    finally:
+        shutil.rmtree(source)
+
+
+def build_commit(commit):
+    with source_of(commit) as source:
         return go_build(BUILD / f"lockstep-{commit}", "./cmd/lockstep", source)
+
+
+@functools.cache
+def build_dilated(commit: str | None, package: str, shrink: int, workers: int) -> pathlib.Path:
+    """Builds a package of a commit, or of this checkout, with the overlay of bench/dilate."""
+    with source_of(commit) if commit else contextlib.nullcontext(ROOT) as source, tempfile.TemporaryDirectory() as overlay:
+        subprocess.run(["go", "run", "./bench/dilate", f"-shrink={shrink}", f"-workers={workers}", source, overlay], cwd=ROOT, check=True)
+        output = BUILD / f"{os.path.basename(package)}-{commit or 'here'}-{workers}-by-{shrink}"
+        return go_build(output, f"./{package}", source, f"-overlay={overlay}/overlay.json")
 
 
 @functools.cache
@@ -235,7 +256,7 @@ class Bench(contextlib.ExitStack):
         self.data, self.seed, rows = None, random.randrange(10**6), self.rows(data)
         self.run([self.lockstep, "gen", "--out", self.url("data", data.s3), "--variants", rows,
                   "--samples", data.samples or rows * 3 // 20, "--workload", data.workload,
-                  "--keys", data.keys, "--seed", self.seed])
+                  "--keys", data.keys, "--seed", self.seed, *data.flags])
         self.data = data
 
     def verify(self, *flags, out="out"):
@@ -244,14 +265,14 @@ class Bench(contextlib.ExitStack):
         self.run([self.lockstep, "verify", *self.tables(out=out), *flags])
         return time.monotonic() - began
 
-    def run(self, command, env=None):
+    def run(self, command, env=None, dilation=1):
         """Runs a command that must succeed, and returns what it printed."""
         with subprocess.Popen([str(word) for word in command], env=self.env | (env or {}), text=True,
                               stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                               start_new_session=True) as process:
             self.running.add(process)
             try:
-                output, errors = process.communicate(timeout=self.options.timeout)
+                output, errors = process.communicate(timeout=self.options.timeout * dilation)
             except subprocess.TimeoutExpired:
                 os.killpg(process.pid, signal.SIGKILL)
                 raise Failure(f"after {self.options.timeout:g} s: {last_line(process.communicate()[1])}") from None

@@ -8,13 +8,14 @@ import math
 from bench import NONE, STORE, Data
 from files import DAYS, FLAT, many_files
 from lives import short_lives
+from model import Model, modelled
 from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
                    mpi, phases, redone, relatives, rival, routes, spilled, stages, tenth_of_cpu)
 from yardsticks import BURST, COLD, GIGABYTE, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, fewer_sides, with_memory
 
-# The summary compares the other sides with one named "clean". A table takes the summary's place.
-# If a case is light, --labs of its sides may run at once, after the first.
-Case = collections.namedtuple("Case", "about sides repeats table light", defaults=[3, None, False])
+# The summary compares the other sides with one named "clean", or "faults" with "flat". A table takes the summary's place.
+# If a case is light, --labs of its sides may run at once, after the first. Its extra sides run only if they are named.
+Case = collections.namedtuple("Case", "about sides repeats table light extra", defaults=[3, None, False, ()])
 
 M = 1_000_000
 MAIN = Data(200 * M)
@@ -70,6 +71,16 @@ def engines(data):
 
 
 ALL = {
+    "model": Case("the main job on 64 smaller workers in dilated time; by name also on 1000 (60 GB), and on 8", {
+        "flat": modelled(Model()),
+        "burst": modelled(Model(burst=300 << 20, cores=40)),
+        "faults": modelled(Model(faults=True)),
+        "2GiB": modelled(Model(gib=2)),
+        "fast": modelled(Model(mbit=3000, cores=48)),
+        # So small a worker spends most of its CPU on what does not shrink, so it is held to no limit.
+        "1000": modelled(Model(workers=1000, shrink=64, cores=200, flags=("--cores", 1000))),
+        "8": modelled(Model(workers=8, cores=4)),
+    }, extra=("1000", "8")),
     "slice": Case("16 of the main job's 1,000 workers, with their rows, links and share of S3's requests", {
         "flat": clean(SLICE),
         "burst": clean(BURST),
@@ -80,6 +91,7 @@ ALL = {
         "reused": clean(REUSED),
         "cold": clean(COLD),
         "2400": clean(dataclasses.replace(SLICE, mbit=2400)),
+        "keys": clean(dataclasses.replace(SLICE, data=dataclasses.replace(SLICE.data, flags=("--share", 6 * M)))),
         "any-order": clean(dataclasses.replace(SLICE, any_order=True)),
         "recheck": clean(dataclasses.replace(SLICE, recheck="always")),
     }),
@@ -282,5 +294,5 @@ def choose(text):
     case = ALL[name]
     sides = ["clean"] if case.table else []
     for pattern in (chosen or "*").split(","):
-        sides += fnmatch.filter(case.sides, pattern) or [pattern]
+        sides += fnmatch.filter([side for side in case.sides if side not in case.extra], pattern) or [pattern]
     return name, case._replace(sides={side: case.sides[side] for side in sides})

@@ -167,6 +167,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [lab-faults](lab-faults.md): faults wait for events, not for times.
 - [cloud-model](cloud-model.md): a splicing proxy for S3, and signals, not cgroups, for a share of the CPU.
 - [yardsticks](yardsticks.md): a slice of the main job and a scale model of it stand in for a thousand functions.
+- [the-model](the-model.md): the main job on one machine, with smaller workers and a slower clock, from an overlay at build time.
 - [roofline](roofline.md): the slice from 33 s to 11.5, what each change gained, and each second that is left.
 - [last-seconds-of-the-slice](last-seconds-of-the-slice.md): the final code's timeline and each second of it; two requests fewer, and six things that gained no time.
 - [lab-machines](lab-machines.md): on many machines each gateway gets a block of its machine's ports.

@@ -26,7 +26,7 @@ Python 3 runs the benchmarks; Spark needs Java 17, and `mpi` needs Open MPI.
 
 The slice is 16 of the main job's 1,000 workers, with their real rows and links. The modelled store has S3's waits and 16 thousandths
 of a prefix's requests, of which the job is not told. It shows bytes, requests, CPU and overlap, and overstates the
-requests that a job makes once. [The scale model](../docs/machines.md#the-scale-model) shows what grows with the number of workers.
+requests that a job makes once. [The scale model](past-runs-on-machines.md#the-scale-model) shows what grows with the number of workers.
 
 The slice and the faults stand for Amazon's S3, so a version that has `--recheck` gets `--recheck never`.
 

@@ -4,6 +4,8 @@ This is how things stood at 835bd5d0, in more detail than the manual keeps. [mac
 
 ## The scale model
 
+[The model in dilated time](the-model.md) has replaced it. bench/machines has these steps at 46f0165c.
+
 At full size the machines are the limit. The scale model shows what grows with the number of workers instead: the start, the all-to-alls,
 the last worker and the commit. It has 16 workers to a machine, under `--cloud aws` and with a whole prefix's requests. Each has a sixteenth
 of the main job's rows, link and burst, so its share needs the same seconds of its link. It has as many files and row groups as

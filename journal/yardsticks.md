@@ -5,7 +5,7 @@ packed machines, the machines were the limit. Neither told us what a thousand fu
 in two ways: a function's link has a burst, and one small request in 100,000 stalls, not one in 500.
 
 [The slice](past-benchmarks.md#the-slice-and-what-one-fault-costs) keeps a worker's real size and has few of them.
-[The scale model](../docs/machines.md#the-scale-model) keeps their number and makes them small.
+[The scale model](past-runs-on-machines.md#the-scale-model) keeps their number and makes them small.
 
 | Question | Choice | Why |
 |---|---|---|

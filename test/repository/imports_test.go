@@ -53,7 +53,7 @@ func TestImportsPointDown(t *testing.T) {
 			case otherTop == top:
 			case otherDepth <= depth:
 				t.Errorf("%q imports %q, which is not below it", from, to)
-			case otherTop == "internal/lab" && top != "cmd" && top != "lab", otherTop == "lab" && top != "cmd" && from != "examples/submit":
+			case otherTop == "internal/lab" && top != "cmd" && top != "lab" && top != "bench", otherTop == "lab" && top != "cmd" && from != "examples/submit":
 				t.Errorf("%q imports the lab, which only those that start jobs may", from)
 			case slices.Contains(publicOnly, top) && strings.HasPrefix(to, "internal/") && !slices.ContainsFunc(forTables, func(p string) bool { return strings.HasPrefix(to, p) }):
 				t.Errorf("%q imports %q, but must do with the public API", from, to)

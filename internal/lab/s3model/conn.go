@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -35,10 +34,10 @@ func (c *conn) consumed() []byte { return c.raw.Next(c.raw.Len() - c.parser.Buff
 
 // whole reads a message's body, and returns the message as it came.
 func (c *conn) whole(body io.Reader, rate float64) ([]byte, error) {
-	pace := pacer{rate, time.Now()}
+	pace := NewPacer(rate)
 	for {
 		n, err := io.CopyN(io.Discard, body, pacedBytes)
-		pace.wait(n)
+		pace.Wait(n)
 		if errors.Is(err, io.EOF) {
 			return c.consumed(), nil
 		}
@@ -52,9 +51,9 @@ func (c *conn) whole(body io.Reader, rate float64) ([]byte, error) {
 func (c *conn) stream(to *conn, n int64, rate float64) error {
 	buffered, _ := c.parser.Discard(int(min(n, int64(c.parser.Buffered())))) // cannot fail
 	_, err := to.Write(c.consumed())
-	pace := pacer{rate, time.Now()}
+	pace := NewPacer(rate)
 	for left := n - int64(buffered); left > 0 && err == nil; left -= pacedBytes {
-		pace.wait(min(left, pacedBytes))
+		pace.Wait(min(left, pacedBytes))
 		err = forward.CopyN(to.TCPConn, c.TCPConn, min(left, pacedBytes))
 	}
 	return err

@@ -57,13 +57,13 @@ func ShareCounts(file *os.File) (*Counts, error) {
 	return (*Counts)(unsafe.Pointer(&memory[0])), nil
 }
 
-// admit counts a request, and reports whether it is within its bucket's limit for this second.
-func (c *Counts) admit(bucket, method string, limit int) bool {
+// Admit counts a request, and reports whether it is within its bucket's limit for this second.
+func (c *Counts) Admit(bucket, method string, limit int) bool {
 	switch {
 	case c.add(bucket, method, time.Now()) > limit:
 		c.refused.Add(1)
 		return false
-	case isWrite(method):
+	case IsWrite(method):
 		c.servedWrites.Add(1)
 	default:
 		c.servedReads.Add(1)
@@ -71,10 +71,19 @@ func (c *Counts) admit(bucket, method string, limit int) bool {
 	return true
 }
 
+// Stall draws and counts a stall for a body of some length, which is -1 if it is not known.
+func (c *Counts) Stall(m Model, length int64) time.Duration {
+	stall := m.stall(max(length, 0))
+	if stall > 0 {
+		c.stalled.Add(1)
+	}
+	return stall
+}
+
 // add counts a request, and returns how many of its class its bucket has had in this second.
 func (c *Counts) add(bucket, method string, now time.Time) int {
 	counts := &c.reads
-	if isWrite(method) {
+	if IsWrite(method) {
 		counts = &c.writes
 	}
 	return counts[crc32.ChecksumIEEE([]byte(bucket))%countedBuckets].add(uint32(now.Unix()))

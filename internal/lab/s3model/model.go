@@ -65,25 +65,26 @@ func (m Model) WithLimitShare(share float64) Model {
 	return m
 }
 
-func isWrite(method string) bool { return method != http.MethodGet && method != http.MethodHead }
+// IsWrite reports whether a method counts as a write.
+func IsWrite(method string) bool { return method != http.MethodGet && method != http.MethodHead }
 
 func (m Model) class(method string) MethodClass {
-	if isWrite(method) {
+	if IsWrite(method) {
 		return m.Writes
 	}
 	return m.Reads
 }
 
-// limit draws how many requests a second the bucket takes, as one request finds it.
-func (m Model) limit(method string) int {
+// Limit draws how many requests a second the bucket takes, as one request finds it.
+func (m Model) Limit(method string) int {
 	if rand.Float64() < m.RefusedShare {
 		return 0
 	}
 	return m.class(method).PerSecond
 }
 
-// wait draws the time from the end of a request to the start of its answer, unless it stalls.
-func (m Model) wait(method string) time.Duration {
+// Wait draws the time from the end of a request to the start of its answer, unless it stalls.
+func (m Model) Wait(method string) time.Duration {
 	c := m.class(method)
 	return time.Duration(float64(c.Median) * math.Exp(c.Sigma*rand.NormFloat64()))
 }
@@ -110,14 +111,17 @@ func (m Model) transfer(bytes int64) time.Duration {
 // pacerSlack is how far a transfer may catch up, so that timers that fire late do not lower its rate.
 const pacerSlack = 10 * time.Millisecond
 
-// pacer holds one transfer to a rate.
-type pacer struct {
+// Pacer holds one transfer to a rate.
+type Pacer struct {
 	rate float64   // bytes a second
 	due  time.Time // when the bytes so far would have arrived
 }
 
-// wait returns when n more bytes would have arrived.
-func (p *pacer) wait(n int64) {
+// NewPacer begins a transfer of so many bytes a second.
+func NewPacer(rate float64) *Pacer { return &Pacer{rate, time.Now()} }
+
+// Wait returns when n more bytes would have arrived.
+func (p *Pacer) Wait(n int64) {
 	if earliest := time.Now().Add(-pacerSlack); p.due.Before(earliest) {
 		p.due = earliest
 	}

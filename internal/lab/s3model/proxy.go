@@ -62,7 +62,7 @@ func (s *connPair) serveRequest() error {
 		}
 	}
 	bucket, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	if !s.Counts.admit(bucket, request.Method, s.Model.limit(request.Method)) {
+	if !s.Counts.Admit(bucket, request.Method, s.Model.Limit(request.Method)) {
 		return s.slowDown(request)
 	}
 	rest, err := s.receive(request)
@@ -70,10 +70,10 @@ func (s *connPair) serveRequest() error {
 		return s.answerEarly(request, err)
 	}
 	copied := copiedBytes(request)
-	wait := s.Model.wait(request.Method) + s.Model.transfer(copied)
+	wait := s.Model.Wait(request.Method) + s.Model.transfer(copied)
 	answerAt := time.Now().Add(wait)
-	if isWrite(request.Method) {
-		stall := s.stall(max(request.ContentLength, copied))
+	if IsWrite(request.Method) {
+		stall := s.Counts.Stall(s.Model, max(request.ContentLength, copied))
 		answerAt = answerAt.Add(stall)
 		time.Sleep(rand.N(wait + stall + 1))
 	}
@@ -86,15 +86,6 @@ func (s *connPair) serveRequest() error {
 		return s.answerEarly(request, err)
 	}
 	return s.answer(request, answerAt)
-}
-
-// stall draws and counts a stall for a body of some length, which is -1 if it is not known.
-func (p *Proxy) stall(length int64) time.Duration {
-	stall := p.Model.stall(max(length, 0))
-	if stall > 0 {
-		p.Counts.stalled.Add(1)
-	}
-	return stall
 }
 
 // largestPart is the most that S3 copies at once. It refuses more without copying.
@@ -141,9 +132,9 @@ func (s *connPair) answer(request *http.Request, at time.Time) error {
 	// Only now is it known how much a read moves.
 	switch request.Method {
 	case http.MethodGet:
-		at = at.Add(s.stall(response.ContentLength))
+		at = at.Add(s.Counts.Stall(s.Model, response.ContentLength))
 	case http.MethodHead:
-		at = at.Add(s.stall(0))
+		at = at.Add(s.Counts.Stall(s.Model, 0))
 	}
 	time.Sleep(time.Until(at))
 	switch {
@@ -190,7 +181,7 @@ func (s *connPair) slowDown(request *http.Request) error {
 	if _, err := s.client.whole(request.Body, s.Model.ConnectionRate); err != nil {
 		return err
 	}
-	time.Sleep(s.Model.wait(http.MethodGet))
+	time.Sleep(s.Model.Wait(http.MethodGet))
 	body := `<Error><Code>SlowDown</Code><Message>Please reduce your request rate.</Message></Error>`
 	if request.Method == http.MethodHead {
 		body = ""

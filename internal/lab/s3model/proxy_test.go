@@ -97,7 +97,7 @@ func TestWaitsHaveTheMeasuredShape(t *testing.T) {
 	for method, measured := range map[string][3]float64{"GET": {27, 106, 178}, "PUT": {40, 123, 205}} {
 		waits := make([]time.Duration, 1_000_000)
 		for i := range waits {
-			waits[i] = AWS().wait(method)
+			waits[i] = AWS().Wait(method)
 		}
 		slices.Sort(waits)
 		for i, p := range percentiles {
