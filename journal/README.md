@@ -54,6 +54,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [a-program-is-its-bytes](a-program-is-its-bytes.md): one reproducible build and a hash of it, in place of a search for all that a program is made from.
 - [public-api](public-api.md): a plan ends a job, values travel as CBOR, and the command is a user of `Run`.
 - [shuffle-places-text-by-its-value](shuffle-places-text-by-its-value.md): a string goes to the rank of the number or date that it spells, since SQL joins them.
+- [keys-that-round-alike](keys-that-round-alike.md): two shuffles are compared by the types of their keys, and a group says that they are not joined.
 - [programs-read-through-lockstep](programs-read-through-lockstep.md): the first plan deals out a table's rows, and Python gets them as small Parquet files.
 - [python-programs](python-programs.md): the step runs in a child that the worker watches by its CPU time, and a key is hashed by its value.
 - [what-makes-the-same-job](what-makes-the-same-job.md): a program says what it reads or its finished job is refused, and its libraries are known by their bytes.

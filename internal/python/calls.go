@@ -10,6 +10,9 @@ import (
 // stateName is that of a rank's one value.
 const stateName = "state"
 
+// keysName is that of what Python knows about the keys of the shuffled tables that the state may hold.
+const keysName = "shuffle-keys"
+
 // pieceName is that of a piece of a value which is too large for the worker to hold as well.
 func pieceName(n int64) string { return fmt.Sprint(stateName, "-", n) }
 
@@ -44,6 +47,11 @@ func (s *session) serve(ctx context.Context, call message) (message, error) {
 		return answer(), nil
 	case "load":
 		return optional(s.Load(ctx, stateName))
+	case "save_keys":
+		s.Save(keysName, value)
+		return answer(), nil
+	case "load_keys":
+		return optional(s.Load(ctx, keysName))
 	case "save_piece":
 		err := s.AwaitSaves() // So the worker holds two pieces at most.
 		s.SaveLarge(pieceName(call.number), value)

@@ -10,6 +10,6 @@ One value that is no number to Arrow, such as `''`, switches off a shuffle's che
 
 **Cost.** Up to three more passes over a text key that begins with numbers. Codes with a blank among them are now [refused like those without](shuffle-by-a-key-that-was-cast-is-refused.md).
 
-**Still open.** A real word still switches the check off, though a query may filter it out before its join. Such a key looks like diagnosis codes with `'V70.0'` among them, which are never joined with numbers.
+**Second fix.** A real word still switched the check off, though a query may filter it out before its join. Words are now passed over. Diagnosis codes with `'V70.0'` among them, which are never joined with numbers, can say so with [`group=`](../keys-that-round-alike.md).
 
-**Tests.** `test_keys_that_round_alike_beside_a_blank_or_an_odd_spelling_are_refused`, and `test_gap_keys_that_round_alike_beside_one_word_are_joined_or_refused` for what is left.
+**Test.** `test_keys_that_round_alike_beside_a_blank_an_odd_spelling_or_a_word_are_refused`.

@@ -21,3 +21,5 @@ A step that shuffled by a code such as `'250.01'`, and then by its whole part un
 **Tests.** `test_a_step_can_shuffle_by_text_and_then_by_its_whole_part_unless_it_loads_an_engine_that_joins_those`, and `test_gap_a_step_that_has_loaded_duckdb_can_shuffle_by_text_and_then_by_its_whole_part` for what is left.
 
 **Why no rule can do both.** Take a step that loads DuckDB, shuffles by `'250.01'` and by 250, and then runs a query. Whether that joins the two tables or counts each, Lockstep gets the same calls with the same values. So it must refuse both, or let the join lack rows. Only a placement that keeps such keys together would serve both, and [there is none](../shuffle-places-text-by-its-value.md).
+
+**Later.** The program can say which it means, with [`group=`](../keys-that-round-alike.md). The gap's test became `test_a_step_that_has_loaded_duckdb_can_shuffle_by_text_and_then_in_another_group_by_its_whole_part`.

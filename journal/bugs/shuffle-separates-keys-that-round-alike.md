@@ -18,3 +18,5 @@ diagnosis codes such as `'250.1'` and then by patient makes the same calls as on
 **Cost.** A few passes over each key column, which were not timed. Unrelated keys that share a name and have such types fail the job, until one is renamed.
 
 **Test.** `test_a_step_cannot_shuffle_by_one_key_in_types_that_are_compared_by_rounding`.
+
+**Later.** Numbers and times are compared [by their types](../keys-that-round-alike.md), whatever their names and across rounds. Only text against a key of another name is left, as a stated limit.

@@ -58,7 +58,8 @@ def test_tables_that_are_shuffled_by_keys_of_two_types_join_as_the_whole_tables_
                     key, _, where = key.partition(" WHERE ")
                     whole = db.sql(f"SELECT {key} AS {name} FROM range(100) t(i) WHERE {where or True}").to_arrow_table()
                     db.register("whole_" + name, whole)
-                    db.register("my_" + name, r.shuffle(whole.take(list(range(r.rank, len(whole), r.ranks))), by=name))
+                    share = whole.take(list(range(r.rank, len(whole), r.ranks)))
+                    db.register("my_" + name, r.shuffle(share, by=name, group=str(pair)))
                 mine, wanted = (db.sql(f"SELECT count(*) FROM {x}_a JOIN {x}_b ON a = b").fetchall()[0][0] for x in sets)
                 assert r.all_reduce(mine, "sum") == wanted > 0, pair
         """
@@ -84,8 +85,9 @@ def test_tables_that_are_shuffled_by_keys_of_two_types_join_as_the_whole_tables_
         ("i || '00e-2'", "i", False),
         ("i || '.5'", "(i + 0.5)::FLOAT", False),
         ("(i / 10)::FLOAT", "(i / 10)::DOUBLE", False),
-        ("if(i = 9, 'word', i || '.4')", "i", False),
-        ("i + 9007199254740993", "i::DOUBLE", False),
+        ("if(i = 9, 'word', i || '.4')", "i", True),
+        ("if(i = 9, 'word', i::VARCHAR)", "i", False),
+        ("['1.2.3', '1.5x', '.', '-', '1e', '1__0.5', NULL][i % 7 + 1]", "i", False),
     ],
 )
 def test_a_step_cannot_shuffle_by_one_key_in_types_that_are_compared_by_rounding(first, second, is_refused):
@@ -116,8 +118,8 @@ def test_a_step_can_shuffle_by_text_and_then_by_its_whole_part_unless_it_loads_a
     assert sorted(run(program % "b", workers=2).dataset().to_table()["code"].to_pylist()) == [250, 250, 401]
 
 
-@pytest.mark.parametrize("word", ["", "0x10", "7_000.4"])
-def test_keys_that_round_alike_beside_a_blank_or_an_odd_spelling_are_refused(word):
+@pytest.mark.parametrize("word", ["", "0x10", "7_000.4", "unknown", "1:2"])
+def test_keys_that_round_alike_beside_a_blank_an_odd_spelling_or_a_word_are_refused(word):
     program = f"""
         import duckdb, pyarrow as pa
         def step(r):
@@ -129,21 +131,8 @@ def test_keys_that_round_alike_beside_a_blank_or_an_odd_spelling_are_refused(wor
         run(program, workers=3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shuffle cannot know which rows a join will leave out")
-def test_gap_keys_that_round_alike_beside_one_word_are_joined_or_refused():
-    program = """
-        import duckdb, pyarrow as pa
-        def step(r):
-            tables = pa.table(dict(k=[str(i + 0.4) for i in range(20, 60)] + ["unknown"])), pa.table(dict(k=range(20, 60)))
-            a, b = (r.shuffle(t[:0] if r.rank else t, "k") for t in tables)
-            r.write(duckdb.sql("FROM (FROM a WHERE k != 'unknown') JOIN b USING (k)"))
-        """
-    with contextlib.suppress(lockstep.Failed):
-        assert run(program, workers=3).dataset().count_rows() == 40
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shuffle cannot know what it will be joined with")
-def test_gap_keys_of_two_names_that_round_alike_are_joined_or_refused():
+def test_text_is_not_compared_with_a_key_of_another_name():
+    """So a program may shuffle by a word and then by a count. docs/python.md states the price: this join lacks rows."""
     program = """
         import duckdb
         def step(r):
@@ -151,19 +140,98 @@ def test_gap_keys_of_two_names_that_round_alike_are_joined_or_refused():
             a, b = r.shuffle({"x": [f"{i}.4" for i in own]}, by="x"), r.shuffle({"y": own}, by="y")
             r.write(duckdb.sql("FROM a JOIN b ON x = y"))
         """
-    with contextlib.suppress(lockstep.Failed):
-        assert run(program, workers=3).rows == 100
+    assert run(program, workers=3).rows < 100
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="a shuffle cannot know whether it will be joined")
-def test_gap_a_step_that_has_loaded_duckdb_can_shuffle_by_text_and_then_by_its_whole_part():
+def test_a_step_that_has_loaded_duckdb_can_shuffle_by_text_and_then_in_another_group_by_its_whole_part():
     program = """
         import duckdb
         def step(r):
             codes = r.shuffle({"code": ["250.01", "401.9"]}, "code")
-            r.write(r.shuffle(duckdb.sql("SELECT code[:3]::INT AS code FROM codes"), "code"))
+            r.write(r.shuffle(duckdb.sql("SELECT code[:3]::INT AS code FROM codes"), "code", group="chapters"))
         """
     assert run(program, workers=2).rows == 4
+
+
+JOIN_OF_TWO_NAMES = """
+    import duckdb
+    def step(r):
+        db = duckdb.connect(config={{"threads": 1}})
+        db.sql("SET TimeZone = 'Asia/Tokyo'")
+        db.sql("CREATE MACRO moment(i) AS TIMESTAMP '2027-01-01' + to_days(i::INT)")
+        def shuffled(key, name):
+            return r.shuffle(db.sql(f"SELECT {{key}} AS {{name}} FROM range({{r.rank}}, 100, {{r.ranks}}) t(i)"), by=name)
+        a, b = shuffled({!r}, "x"), shuffled({!r}, "y")
+        r.write(db.sql("SELECT 1 AS one FROM a JOIN b ON x = y"))
+    """
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        ("(i / 10)::FLOAT", "(i / 10)::DECIMAL(9, 1)"),
+        ("[(i / 10)::DECIMAL(9, 1)]", "[(i / 10)::FLOAT]"),
+        ("-i - 16777217", "(-i - 16777217)::FLOAT"),
+        ("(i + 9007199254740993)::DOUBLE", "(i + 9007199254740993)::UBIGINT"),
+        ("(i / 7)::DECIMAL(38, 20)", "(i / 7)::DECIMAL(38, 20)::DOUBLE"),
+        ("moment(i)", "moment(i)::TIMESTAMPTZ"),
+        ("moment(i)::TIMESTAMPTZ", "moment(i)::DATE"),
+        ("{'at': moment(i)}", "{'at': moment(i)::TIMESTAMPTZ}"),
+    ],
+    ids=str,
+)
+def test_floats_against_exact_numbers_and_local_against_zoned_times_are_refused_whatever_their_names(keys):
+    with pytest.raises(lockstep.Failed, match="(?=.*'x)(?=.*'y).*cast both keys to one type.*group="):
+        run(JOIN_OF_TWO_NAMES.format(*keys), workers=3)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        ("i + 9007199254740000", "(i + 9007199254740000)::DOUBLE"),
+        ("(i + 16777000)::FLOAT", "(i + 16777000)::HUGEINT"),
+        ("(i / 7)::DECIMAL(38, 13)", "(i / 7)::DECIMAL(38, 13)::DOUBLE"),
+        ("(i / 10)::FLOAT", "(i / 10)::FLOAT::DOUBLE"),
+        ("moment(i)", "moment(i)::DATE"),
+    ],
+    ids=str,
+)
+def test_keys_that_are_compared_without_rounding_are_joined(keys):
+    assert run(JOIN_OF_TWO_NAMES.format(*keys), workers=3).rows == 100
+
+
+def test_only_keys_in_one_position_and_group_are_compared_and_a_group_moves_no_row():
+    program = """
+        import pyarrow as pa
+        def step(r):
+            t = pa.table({"id": [2**60 + i for i in range(50)], "score": [i / 7 for i in range(50)]})
+            assert r.shuffle(t, "id") == r.shuffle(t, "id", group="again")
+            r.shuffle(t, "score", group="scores")
+            r.shuffle(t, ["score", "id"])
+            r.shuffle(t, ["score", "id"])
+        """
+    run(program, workers=2)
+
+
+@pytest.mark.parametrize(
+    ("first", "is_refused"), [("r.save(shuffle())", True), ("r.save(0), shuffle()", True), ("shuffle()", False)]
+)
+def test_keys_are_compared_with_those_of_an_earlier_round_that_saved_a_state(first, is_refused):
+    program = f"""
+        import pyarrow as pa
+        def step(r):
+            def shuffle(zone=None):
+                return r.shuffle(dict(at=pa.array([r.rank], pa.timestamp("us", zone))), "at")
+            if r.number == 1:
+                {first}
+            elif r.number == 2:
+                r.save(r.shuffle(dict(word=["a"]), "word"))
+            else:
+                shuffle("UTC")
+            return r.number < 3
+        """
+    with pytest.raises(lockstep.Failed, match="its own time zone") if is_refused else contextlib.nullcontext():
+        run(program, workers=2)
 
 
 def test_strings_that_nearly_spell_values_are_spread_over_the_ranks():

@@ -2,6 +2,7 @@
 
 import collections
 import datetime as dt
+import itertools
 import random
 import struct
 import uuid
@@ -11,6 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 N = range(-20, 20)
+GROUPS = itertools.count()  # None of these tables is joined with another.
 WORDS = ["", "é" * 40, *map(str, N)]
 NANS = [struct.unpack("<d", bits.to_bytes(8, "little"))[0] for bits in (0x7FF8 << 48, 0xFFF8 << 48, (0x7FF8 << 48) + 1)]
 TIMES = [dt.datetime(1970, 1, 1) + dt.timedelta(hours=7 * n) for n in N]
@@ -97,7 +99,7 @@ def rows_of(table):
 
 def check(r, table, by):
     """Returns each key's rank."""
-    got = r.shuffle(table, by=by)
+    got = r.shuffle(table, by=by, group=str(next(GROUPS)))
     got.validate(full=True)
     sent, received, schemas = zip(*r.all_gather((rows_of(table), rows_of(got), got.schema)), strict=True)
     assert collections.Counter(sum(sent, ())) == collections.Counter(sum(received, ())), table.schema
