@@ -63,7 +63,7 @@ type Local struct {
 	// ColdStart, if not zero, is the median time that a new worker takes to start, in place of ModelAWS's.
 	// It is off because it only delays a job. Set it to 2.4 s for functions that have not run lately. See journal/cloud-model.md.
 	ColdStart time.Duration
-	// ModelAWS adds Lambda's cold starts and share of the CPU, and makes an
+	// ModelAWS adds Lambda's cold starts and share of the CPU, gives the relays one machine's link, and makes an
 	// http:// server in AWS_ENDPOINT_URL_S3 as slow as S3.
 	// It makes times more like Lambda's, and is off because it slows a job: the main job's share took 18 to 28 s with a store
 	// that waits, and 12 s without. Turn it on to time or tune for AWS. See journal/cloud-model.md.
@@ -93,6 +93,9 @@ func (l Local) config(j lockstep.Job) (c lab.Config, err error) {
 		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency, Cloud: l.ModelAWS, Plain: l.NoNamespaces,
 		LinkStep: l.LinkStep, ColdStart: l.ColdStart,
 		Worker: lab.Command{Path: j.Executable, Args: []string{string(identity.Worker)}},
+	}
+	if l.ModelAWS {
+		c.RelayRate = lab.MachineRate
 	}
 	if l.Profile != "" {
 		c.Worker.Env = []string{role.ProfileVariable + "=" + store.Absolute(l.Profile)}

@@ -13,7 +13,8 @@ import (
 
 // A worker of the model has a part of the rows, and the same part of the link and the CPU. So that it takes the same
 // steps at the same times as a worker of the main job, these constants shrink with it. Each pattern stands for
-// all constants of such a name, in any package, and must find one.
+// all constants of such a name, in any package, and must find one. One that begins with ? need not,
+// which is for constants that only some versions have.
 var shrunk = []string{
 	// Every size that the engine states in these units: waves, rounds, row groups and buffers.
 	"MiB|GiB",
@@ -24,11 +25,11 @@ var shrunk = []string{
 	// Memory that a worker touches whatever it needs.
 	"hugeHeap",
 	// Bytes a second.
-	"[cC]onnectionRate", "compressBelow", "coreRate", "ratePerStoreConn", "leastRate",
+	"[cC]onnectionRate", "compressBelow", "coreRate", "ratePerStoreConn", "leastRate", "?MachineRate",
 }
 
 // These go by the number of workers: the model has its share of a prefix's requests, and the topology of 1,000.
-var shared = []string{"[pP]refix(Reads|Writes)", "gridFrom|gridAlwaysFrom"}
+var shared = []string{"[pP]refix(Reads|Writes)", "gridFrom|gridAlwaysFrom", "?MachineRate"}
 
 const mainWorkers = 1000
 
@@ -86,7 +87,8 @@ func (t tree) scale(shrink, workers int) (err error) {
 // scaleConstants applies an operation to the constants that a pattern names. One that is
 // made of a scaled constant is left alone, since it follows that.
 func (t tree) scaleConstants(name, operation string) error {
-	whole, found := regexp.MustCompile("^(?:"+name+")$"), false
+	name, found := strings.CutPrefix(name, "?")
+	whole := regexp.MustCompile("^(?:" + name + ")$")
 	for _, f := range t {
 		if !slices.ContainsFunc(mustHave(name), func(word string) bool { return strings.Contains(f.text, word) }) {
 			continue
@@ -134,7 +136,7 @@ func isSmall(value ast.Expr) bool {
 	return ok && len(number.Value) <= len("99")
 }
 
-var scaled = regexp.MustCompile("^(?:" + strings.Join(slices.Concat(shrunk, shared), "|") + ")$")
+var scaled = regexp.MustCompile("^(?:" + strings.ReplaceAll(strings.Join(slices.Concat(shrunk, shared), "|"), "?", "") + ")$")
 
 // follows reports whether an expression uses a constant that is scaled itself.
 func follows(value ast.Expr) bool {

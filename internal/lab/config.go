@@ -20,6 +20,9 @@ const (
 	DefaultNATTimeout = 300 * time.Second
 )
 
+// MachineRate is the bytes a second of the machine that runs the services in the model of AWS.
+const MachineRate = 12_500_000_000 / 8
+
 // Config shapes a lab. Only Secret and Worker are needed.
 type Config struct {
 	// Secret is the deployment's. Services get it in their environment, and
@@ -42,6 +45,8 @@ type Config struct {
 	// LinkRate and LinkBurst are off by default: see lockstep.Job.
 	LinkRate  int64 // a worker's bytes a second, each way; 0 for no cap
 	LinkBurst int64 // bytes that it may move each way before that cap holds
+	// RelayRate is the bytes a second, each way, of the one machine that all relays run on; 0 for no cap.
+	RelayRate int64
 	// LinkStep and ColdStart are off by default: see Local in package lockstep/lab.
 	LinkStep  time.Duration // between the moments at which a capped link gets its bytes; 0 for evenly
 	ColdStart time.Duration // the median wait for a new worker; 0 for none, or under Cloud for Lambda's

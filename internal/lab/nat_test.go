@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -198,6 +199,28 @@ func TestALinkIsCappedEachWay(t *testing.T) {
 			t.Errorf("half a second's worth went %s in %s", way, took)
 		}
 	}
+}
+
+func TestTheRelaysShareOneMachinesLink(t *testing.T) {
+	t.Parallel()
+	const rate = 2 << 20
+	s := start(t, lab.Config{RelayRate: rate})
+	var toRelay, fromRelay [2]net.Conn
+	for n := range toRelay {
+		toRelay[n], fromRelay[n] = s.worker().call(0, s.server(identity.Relay, n))
+	}
+	for way, ends := range map[string][2][2]net.Conn{"in": {toRelay, fromRelay}, "out": {fromRelay, toRelay}} {
+		began := time.Now()
+		var both sync.WaitGroup
+		for n := range toRelay {
+			both.Go(func() { pour(t, ends[0][n], ends[1][n], rate/2) })
+		}
+		if both.Wait(); time.Since(began) < 850*time.Millisecond {
+			t.Errorf("a second's worth for two relays went %s in %s", way, time.Since(began))
+		}
+	}
+	near, far := s.worker().call(0, s.server(identity.Coordinator, 0))
+	pour(t, far, near, 64<<20) // more than that link would carry before pour gave up
 }
 
 func TestALinkCarriesItsBurstEachWayBeforeItsCapHolds(t *testing.T) {

@@ -209,6 +209,8 @@ func (sv *supervisor) open(ctx context.Context, c Config) (r reply, err error) {
 		}
 		if m := c.MultiHost; m != nil {
 			shape.SharedAddress = &network.SharedAddress{Address: m.Listen.Addr(), FirstPort: m.FirstPort, LastPort: m.LastPort}
+		} else {
+			shape.Host = network.Host{Addresses: addressesOf(identity.Relay), Link: network.Cap{Rate: c.RelayRate}}
 		}
 		sv.network, err = network.New(shape)
 		if err != nil {

@@ -62,8 +62,16 @@ type Config struct {
 	WorkersPerNAT int
 	NATTimeout    time.Duration
 	Link          Cap // of a worker
+	// Host, if its Link has a rate, is one machine for the services with some addresses.
+	Host Host
 	// Off by default: see Hosts in package lockstep/lab.
 	SharedAddress *SharedAddress // nil unless the lab spans machines
+}
+
+// Host is a machine whose link some services share.
+type Host struct {
+	Addresses netip.Prefix
+	Link      Cap
 }
 
 // Network is a router and everything attached to it. It lasts as long as the process.
@@ -73,6 +81,7 @@ type Network struct {
 	mtu     int
 	private netip.Prefix
 	router  *namespace
+	host    *namespace // of config.Host, if there is one
 	machine *namespace // the machine's own, if the lab spans machines
 	restore func()     // undoes what was done to the machine's
 	veths   atomic.Int32
@@ -108,11 +117,29 @@ func New(c Config) (*Network, error) {
 		// A kernel that lacks something should say so now, and not at the first Invoke.
 		err = n.namespaces[0].build()
 	}
+	if err == nil && c.Host.Link.Rate > 0 {
+		err = n.addHost(c.Host)
+	}
 	if err != nil {
 		n.Close()
 		return nil, err
 	}
 	return n, nil
+}
+
+func (n *Network) addHost(h Host) (err error) {
+	if n.host, err = newNamespace(forwarding); err != nil {
+		return err
+	}
+	// Without this, a packet for an address that nobody has would go back to the router.
+	if err := n.host.do(func() error { return addBlackholeRoute(h.Addresses) }); err != nil {
+		return err
+	}
+	link, err := n.connect(n.router, n.host, nil, h.Addresses)
+	if err != nil {
+		return err
+	}
+	return link.limit(h.Link)
 }
 
 // Capacity returns how many workers can have links at once, if all behind a gateway end together.
@@ -147,14 +174,18 @@ type Attachment struct {
 	private netip.Addr // a worker's
 }
 
-// AddService returns a link straight to the router. The addresses are taken
+// AddService returns a link straight to the router, or to their Host. The addresses are taken
 // from any link that had them.
 func (n *Network) AddService(addresses []netip.Addr) (*Attachment, error) {
 	ns, err := newNamespace(nil)
 	if err != nil {
 		return nil, err
 	}
-	c, err := n.connect(n.router, ns, addresses)
+	upper := n.router
+	if n.host != nil && n.config.Host.Addresses.Contains(addresses[0]) {
+		upper = n.host
+	}
+	c, err := n.connect(upper, ns, addresses)
 	if err != nil {
 		return nil, errors.Join(err, ns.file.Close())
 	}
