@@ -144,6 +144,7 @@ class Bench(contextlib.ExitStack):
         self.clean_seconds = {}  # the same for the yardsticks: how long its workers worked
         self.running = set()  # commands, each in a process group of its own
         self.old = False  # whether it is the turn of --against
+        self.timeout = options.timeout  # of a command, in seconds
         self.data = None
         self.seed = None
         self.dir = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory(prefix="bench-", dir=options.dir)))
@@ -272,10 +273,10 @@ class Bench(contextlib.ExitStack):
                               start_new_session=True) as process:
             self.running.add(process)
             try:
-                output, errors = process.communicate(timeout=self.options.timeout * dilation)
+                output, errors = process.communicate(timeout=self.timeout * dilation)
             except subprocess.TimeoutExpired:
                 os.killpg(process.pid, signal.SIGKILL)
-                raise Failure(f"after {self.options.timeout:g} s: {last_line(process.communicate()[1])}") from None
+                raise Failure(f"after {self.timeout:g} s: {last_line(process.communicate()[1])}") from None
             finally:
                 self.running.discard(process)
         if process.returncode != 0:

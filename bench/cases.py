@@ -11,11 +11,11 @@ from lives import short_lives
 from model import Model, modelled
 from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
                    mpi, phases, redone, relatives, rival, routes, spilled, stages, tenth_of_cpu)
-from yardsticks import BURST, COLD, GIGABYTE, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, fewer_sides, with_memory
+from yardsticks import BURST, COLD, GIGABYTE, LONG, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, fewer_sides, with_memory
 
 # The summary compares the other sides with one named "clean", or "faults" with "flat". A table takes the summary's place.
 # If a case is light, --labs of its sides may run at once, after the first. Its extra sides run only if they are named.
-Case = collections.namedtuple("Case", "about sides repeats table light extra", defaults=[3, None, False, ()])
+Case = collections.namedtuple("Case", "about sides repeats table light extra timeout", defaults=[3, None, False, (), 300])
 
 M = 1_000_000
 MAIN = Data(200 * M)
@@ -101,9 +101,13 @@ ALL = {
     "shuffle-faults": Case("the case faults with the shuffle plan", fault_sides(SHUFFLED), table=fault_table, light=True),
     "burst-faults": Case("the case slice-faults with the burst", fault_sides(BURST), table=fault_table),
     "fewer": Case("the job of the case faults with 70% of the workers that it asks for, also on the grid", fewer_sides(GIGABYTE), light=True),
+    "lifetimes": Case("a join of about 100 s on 8 workers at 16 Mbit/s, whose workers live for a half, a fifth and a tenth of that", {
+        "clean": clean(LONG),
+        **{str(lives): clean(dataclasses.replace(LONG, flags=("--lifetime", f"{100 // lives}s"))) for lives in (2, 5, 10)},
+    }, repeats=1, light=True, timeout=1000),
     "lives": Case("20M x 3M rows with wide, nested build rows on 32 workers at 8 Mbit/s: lives of 60 s, and a bad store too",
-                  short_lives(32), repeats=1),
-    "lives-groups": Case("the same with row groups that take most of a life to read", short_lives(32, group_rows=122_880), repeats=1),
+                  short_lives(32), repeats=1, light=True, timeout=1500),
+    "lives-groups": Case("the same with row groups that take most of a life to read", short_lives(32, group_rows=122_880), repeats=1, light=True, timeout=1500),
     "lives-small": Case("the same on 8 workers, with a third of the rows for each, of the life and of the stall", short_lives(8, 1 / 3)),
     "share": Case("the main job's share on 16 workers, with the modelled store and one that answers at once", {
         f"{rate}{name}": share(rate=f"{rate}mbit", model=model)

@@ -1,4 +1,4 @@
-"""Workers that need much of their lives to load their partitions. A run takes minutes, so raise --timeout."""
+"""Workers that need much of their lives to load their partitions. A run takes minutes."""
 
 import contextlib
 import json

@@ -37,6 +37,8 @@ REUSED = dataclasses.replace(SLICE, flags=("--link-burst", "150MiB"))
 COLD = dataclasses.replace(SLICE, flags=("--cold-start", "2.4s"))
 GIGABYTE = Job(Data(20_000_000, s3=True), 120, None)
 SHUFFLED = dataclasses.replace(GIGABYTE, flags=("--plan", "shuffle"))
+# A worker loads its partition in about a second. In ten it writes four of S3's least parts, which the server enforces.
+LONG = Job(Data(28_000_000, s3=True, samples=400_000), 16, 1, gib=1, workers=8)
 
 # When a fault begins, as a share of a clean run's time from the first started worker to the last saved round.
 MOMENTS = {"early": 0.1, "half": 0.5, "late": 0.8}
