@@ -13,10 +13,16 @@ After a table was rolled back to before a txn, the repeated call returned as a s
 
 The night is not committed again, because a paused second caller would then bring back what the user had just taken out.
 
-**Second fix.** Each commit to Iceberg records, in a property, the txns that the history shows to be rolled back. So a rollback is kept if Lockstep writes to the table before its snapshots expire: `test_the_next_commit_to_iceberg_remembers_a_rollback`. deltalake cannot list a table's txns, so Delta has no such record.
+**Second fix.** Each commit to Iceberg records, in a property, the txns that the history shows to be rolled back. So a rollback is kept if Lockstep writes to the table before its snapshots expire. deltalake cannot list a table's txns, so Delta has no such record.
 
-**Open.** Otherwise, once the table has had another commit and has cleared the rollback from its history, it looks like one whose rows were deleted or compacted. The txn then counts as committed again. Refusing there would refuse every old txn of a compacted table. Delta restores a table's properties, but deltalake cannot set one in the commit that adds our files. `test_gap_for_a_rollback_that_the_table_has_forgotten` shows it.
+**What that left.** Once the table had had another commit and had cleared the rollback from its history, it looked like one whose rows were deleted or compacted, and the txn counted as committed again. Delta restores a table's properties, but deltalake cannot set one in the commit that adds our files.
 
-**Test.** `test_a_txn_that_was_rolled_back_is_not_called_committed`, `test_a_rollback_is_known_after_the_version_of_the_txn_has_expired`, and with Spark `test_a_txn_outlasts_sparks_checkpoint_and_not_its_restore`.
+**Third fix.** The burden of proof is turned round: a repeated txn succeeds only if one of its files is live, or there is proof of no rollback. We had rejected that, since it refuses every old txn of a compacted table, and a scheduler that backfills repeats just those.
+What makes it bearable is that the proof can be handed on. Each commit notes how far back it knows of no rollback, from the history and from the last such note in it. A nightly job thus keeps the proof for good, in a table that keeps five days of history. The note lies in the commit and not in the table's properties, so a rollback takes it along. It replaces the second fix's properties.
+Delta's note is a range, since deltalake retries an append by itself and a `RESTORE` may slip in before it.
 
-**Cost.** A repeated call lists the table's files. If the txn has none left in Delta, it reads the log since the txn. Iceberg has two properties for each txn.
+A note speaks of one span of time, so a real rollback also ends the proof for all txns before it. Those, and the txns of a table that Lockstep has not written to within its retention, are refused once their files and their history are gone. The message says to look for the rows.
+
+**Test.** `test_a_txn_is_not_called_committed_after_a_rollback_that_the_table_has_forgotten`, `test_nightly_commits_vouch_for_txns_whose_files_and_history_have_gone`, `test_a_txn_that_was_rolled_back_is_not_called_committed`, `test_a_rollback_is_known_after_the_version_of_the_txn_has_expired`, and with Spark `test_a_txn_outlasts_sparks_checkpoint_and_not_its_restore`.
+
+**Cost.** A repeated call lists the table's files. If the txn has none left in Delta, it reads the log since the txn. Iceberg has two properties for each txn, and Delta two records. A commit to Delta reads the log back to our last commit, and 1,000 entries at most.

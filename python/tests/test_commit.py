@@ -236,11 +236,12 @@ def test_a_partition_with_and_without_a_zone_is_not_merged(mode):
     assert lockstep.sql("SELECT * FROM t WHERE k = 2", tables={"t": "delta"}, mode=mode, **how).rows == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_gap_for_a_partition_that_spark_reads_in_its_own_zone():
+def test_a_partition_that_the_log_spells_without_a_zone_is_in_utc_as_for_deltalake():
+    """A limit that docs/python.md states: the log does not say that Spark meant midnight in Tokyo."""
     write_as_spark_in_tokyo()
-    query = "SELECT k FROM d WHERE t = TIMESTAMPTZ '1970-01-01 00:00:00+09'"
-    assert lockstep.sql(query, tables={"d": "delta"}, out="out", workers=1, no_namespaces=True).rows == 1
+    query = "SELECT * FROM d WHERE t = TIMESTAMPTZ '1970-01-01 00:00:00+00'"
+    found = lockstep.sql(query, tables={"d": "delta"}, out="out", workers=1, no_namespaces=True).dataset().to_table()
+    assert len(found) == 1 and by_k(found) == by_k(Delta().read())
 
 
 def test_delta_with_column_mapping():

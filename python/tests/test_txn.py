@@ -194,14 +194,12 @@ def test_a_corrected_txn_reads_its_pipe_once(lake, verb):
     assert held(lake) == ONCE
 
 
-def test_the_next_commit_to_iceberg_remembers_a_rollback(keys):
-    lake = Iceberg()
-    lake.create(ROWS.schema)
+def test_the_next_commit_remembers_a_rollback(lake):
     call(lake, txn="kept")
     before = lake.version()
     call(lake)
     lake.restore(before)
-    call(lake, txn="next", mode="overwrite")
+    call(lake, txn="next")
     lake.forget_history()
     assert call(lake, txn="kept").report["already_committed"]
     with pytest.raises(lockstep.Refused, match="rolled back"):
@@ -320,16 +318,51 @@ def test_a_rollback_is_known_after_the_version_of_the_txn_has_expired(keys, kind
         call(lake)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_gap_for_a_rollback_that_the_table_has_forgotten(lake):
+@pytest.mark.parametrize("later_nights", [0, 2])
+def test_a_txn_is_not_called_committed_after_a_rollback_that_the_table_has_forgotten(lake, later_nights):
     lake.append(OTHER)
     before = lake.version()
     call(lake)
     lake.restore(before)
     lake.append(OTHER)
     lake.forget_history()
+    for night in range(later_nights):
+        call(lake, txn=f"later {night}")
+        lake.forget_history()
     with pytest.raises(lockstep.Refused, match="rolled back"):
         call(lake)
+
+
+def test_nightly_commits_vouch_for_txns_whose_files_and_history_have_gone(lake):
+    lake.append(OTHER)
+    before = lake.version()
+    call(lake, txn="undone")
+    lake.restore(before)
+    for night in range(3):
+        lake.append(OTHER)
+        call(lake, txn=str(night), mode="overwrite")
+        lake.forget_history()
+    assert call(lake, txn="0").report["already_committed"] and call(lake, txn="1").report["already_committed"]
+    with pytest.raises(lockstep.Refused, match="rolled back"):
+        call(lake, txn="undone")
+
+
+def test_a_commit_does_not_vouch_for_a_rollback_that_comes_just_before_it(lake, at_the_commit):
+    lake.append(OTHER)
+    before = lake.version()
+    call(lake)
+    at_the_commit(lambda commit: (lake.restore(before), commit()))
+    call(lake, txn="next")
+    lake.forget_history()
+    with pytest.raises(lockstep.Refused, match="rolled back"):
+        call(lake)
+
+
+def test_a_txn_that_changed_nothing_needs_no_history(lake):
+    call(lake, left_where="k < 0")
+    lake.append(OTHER)
+    lake.forget_history()
+    assert call(lake, left_where="k < 0").report["already_committed"]
 
 
 def test_a_repeated_txn_gives_all_its_files_or_none(lake):
@@ -367,7 +400,9 @@ def test_a_txn_outlasts_deltas_retention(keys):
     lake.append(OTHER)
     lake.load().optimize.compact()
     lake.forget_history()
-    assert call(lake).report["already_committed"] and held(lake) == [-1, *ONCE]
+    with pytest.raises(lockstep.Refused, match="cleared the history"):
+        call(lake)
+    assert held(lake) == [-1, *ONCE]
 
 
 def test_an_expired_txn_of_the_last_release_is_not_committed_again(keys, as_release_08eb69c1):

@@ -61,6 +61,10 @@ INSTANT = re.compile(r"\d{4}-\d\d-\d\d[ T]\d\d:\d\d:\d\d(\.\d+)?(?P<zone>Z|[+-]\
 EPOCH = datetime(1970, 1, 1)
 # A txn's record is dated the year 9999, so that no retention drops it. Spark would drop one without a date at once.
 NEVER_EXPIRES = 253_370_764_800_000
+# A commit's note of two versions between which the log has no RESTORE.
+NO_ROLLBACK = "lockstep.no-rollback"
+# A commit looks so far back for the last note. Each step is a request, and a streaming writer makes thousands a day.
+COMMITS_TO_A_NOTE = 1000
 
 
 class DeltaTarget:
@@ -108,17 +112,34 @@ class DeltaTarget:
     def drops_old_records(self) -> bool:
         return "delta.setTransactionRetentionDuration" in self._table.metadata().configuration
 
-    def is_undone(self, txn: str) -> bool:
+    def still_holds(self, txn: str) -> bool:
         def is_recorded(version: int) -> bool:
             return (table := self._at(version)) is not None and table.transaction_version(_application(txn)) is not None
 
+        if self._last_rollback() <= (self._table.transaction_version(_place(txn)) or 0):
+            return True
         # The table has the rows of this version, and of later writes.
         source = self.version()
         first = bisect_left(range(source), True, key=is_recorded)
+        if first and self._at(first - 1) is None:  # The txn's own commit may lie in the part of the log that is cleared.
+            return False
         for commit in self._table.history(source - first + 1):
             if commit.get("operation") == "RESTORE" and first <= commit["version"] <= source:
                 source = self._restored_by(commit, first)
-        return source < first
+        return source >= first
+
+    def _last_rollback(self, commits_to_read: int | None = None) -> int:
+        """Returns a version after which the log is known to have no RESTORE."""
+        version, note = self.version(), None
+        for commit in self._table.history(commits_to_read):
+            if commit["version"] != version or commit.get("operation", "RESTORE") == "RESTORE":  # or does not say what it is
+                break
+            version, note = version - 1, note or commit.get(NO_ROLLBACK)
+            if note:  # It ends at the version that its writer had read, and other commits may have come before its own.
+                after, until = json.loads(note)
+                if version <= until:
+                    return min(version, int(after))
+        return version
 
     def _restored_by(self, restore: dict[str, Any], first: int) -> int:
         """Returns the version that a RESTORE led to, or one before `first` if it may have led there."""
@@ -212,8 +233,10 @@ class DeltaTarget:
                 raise Refused(f"the storage_options of {self.name} lead to another store than the workers have written to")
         how, filters, removed = self._replacing(files, by, now) if mode == "replace-partitions" else (mode, None, [])
         # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
-        recorded = [] if txn is None else [Transaction(_application(txn), sum(file.rows for file in files), NEVER_EXPIRES)]
+        records = {} if txn is None else {_application(txn): sum(file.rows for file in files), _place(txn): version + 1}
+        recorded = [Transaction(application, number, NEVER_EXPIRES) for application, number in records.items()]
         properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
+        properties.custom_metadata = {NO_ROLLBACK: json.dumps([self._last_rollback(COMMITS_TO_A_NOTE), version])}
         try:
             table.create_write_transaction(
                 [*added, *removed], how, table.schema(), metadata.partition_columns, filters, commit_properties=properties
@@ -331,6 +354,11 @@ def _partition(file: Written, by: Sequence[Column]) -> tuple[str | None, ...]:
 
 def _application(txn: str) -> str:
     return f"lockstep:{txn}"
+
+
+def _place(txn: str) -> str:
+    """Names the record of the earliest version that the txn's commit can have."""
+    return f"lockstep.place:{txn}"
 
 
 def _typed(column: Column, stored: Any) -> Any:

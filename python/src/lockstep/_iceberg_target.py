@@ -35,8 +35,8 @@ LATEST_FORMAT = 2
 TXN = "lockstep.txn"
 # So is the place of its snapshot among the others.
 PLACE = "lockstep.place"
-# And that it was rolled back, if a later commit saw that in the history.
-UNDONE = "lockstep.undone"
+# A snapshot's note of a place. All txns between that and the snapshot are its ancestors.
+NO_ROLLBACK = "lockstep.no-rollback"
 
 
 class IcebergTarget:
@@ -81,20 +81,22 @@ class IcebergTarget:
     def drops_old_records(self) -> bool:
         return False
 
-    def is_undone(self, txn: str) -> bool:
-        places = [_place(one) for one in self._table.snapshots() if one.summary and one.summary[TXN] == txn]
-        if recorded := self._table.properties.get(f"{PLACE}.{txn}"):
-            places = [json.loads(recorded)]
-        ancestors = list(map(_place, self._ancestors()))
-        if f"{UNDONE}.{txn}" in self._table.properties:
-            return not any(place in ancestors for place in places)  # The table may have been rolled forward again.
-        return any(_is_passed_over(place, ancestors) for place in places)
+    def still_holds(self, txn: str) -> bool:
+        if place := self._table.properties.get(f"{PLACE}.{txn}"):
+            return not self._doubtful([json.loads(place)])
+        return any(one.summary and one.summary[TXN] == txn for one in self._ancestors())  # Release 08eb69c1 recorded no place.
 
-    def _rollbacks(self) -> dict[str, str]:
-        """Returns the properties that keep what the history shows of rollbacks, for when it has expired."""
-        ancestors, properties = list(map(_place, self._ancestors())), self._table.properties
-        places = {key.removeprefix(PLACE): json.loads(place) for key, place in properties.items() if key.startswith(PLACE + ".")}
-        return {UNDONE + txn: "true" for txn, place in places.items() if _is_passed_over(place, ancestors)}
+    def _doubtful(self, places: Iterable[list[int]]) -> list[list[int]]:
+        """Returns the places of those txns that are not known to be ancestors of the current snapshot."""
+        ancestors = self._ancestors()
+        known = {tuple(_place(one)) for one in ancestors}
+        notes = ((json.loads(note), _place(one)) for one in ancestors[::-1] if one.summary and (note := one.summary[NO_ROLLBACK]))
+        after, before = next(notes, ([], []))  # The oldest tells of all that has expired.
+        return [place for place in places if tuple(place) not in known and not after < place < before]
+
+    def _summary(self, txn: str | None) -> dict[str, str]:
+        places = (json.loads(place) for key, place in self._table.properties.items() if key.startswith(PLACE + "."))
+        return {NO_ROLLBACK: json.dumps(max(self._doubtful(places), default=[]))} | ({TXN: txn} if txn else {})
 
     def _ancestors(self) -> list[Snapshot]:
         return list(ancestors_of(self._table.current_snapshot(), self._table.metadata))
@@ -131,7 +133,7 @@ class IcebergTarget:
             raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
         removed = self._replaced(added, mode)
         with self._table.transaction() as transaction:
-            update = transaction.update_snapshot({TXN: txn} if txn else {})
+            update = transaction.update_snapshot(self._summary(txn))
             with update.overwrite() if removed else update.fast_append() as snapshot:
                 snapshot.schema = self._schema_for_partitions  # type: ignore[method-assign]
                 if removed:
@@ -140,8 +142,6 @@ class IcebergTarget:
                     snapshot.delete_data_file(file)
                 for file in added:
                     snapshot.append_data_file(file)
-            if rollbacks := self._rollbacks():
-                transaction.set_properties(rollbacks)
             if txn is not None:
                 rows, place = sum(file.rows for file in files), _place(transaction.table_metadata.snapshots[-1])
                 transaction.set_properties({f"{TXN}.{txn}": str(rows), f"{PLACE}.{txn}": json.dumps(place)})
@@ -257,11 +257,6 @@ class _TriedOnce:
 def _place(snapshot: Snapshot) -> list[int]:
     """Is greater for a later snapshot. Format 1 has no sequence numbers."""
     return [snapshot.sequence_number or 0, snapshot.timestamp_ms]
-
-
-def _is_passed_over(place: list[int], ancestors: list[list[int]]) -> bool:
-    """If the ancestors that have not expired are all later, nothing shows what came before them."""
-    return not ancestors or ancestors[-1] < place and place not in ancestors
 
 
 def _url(location: str) -> str:

@@ -96,8 +96,11 @@ class Target(Protocol):
     def drops_old_records(self) -> bool:
         """Reports whether the record of a txn that release 08eb69c1 committed may have expired."""
 
-    def is_undone(self, txn: str) -> bool:
-        """Reports whether the table's history shows that it was rolled back to before a recorded txn."""
+    def still_holds(self, txn: str) -> bool:
+        """Reports whether the history shows that the table was never rolled back to before a recorded txn.
+
+        History expires. So each commit notes how far back it knows of no rollback, and takes over the note of the one before.
+        """
 
     def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, has_its_rows: bool) -> None:
         """Raises Conflict if another commit since this version matters. `has_its_rows` says that the job read this table."""
@@ -221,9 +224,12 @@ class Write:
     def _earlier(self) -> dict[str, Any] | None:
         if self._txn is None or (rows := self.target.rows_of(self._txn)) is None:
             return None
-        name = self.target.name
-        if not self._live_files() and self.target.is_undone(self._txn):
-            raise Refused(f"{name} has been rolled back since the txn {self._txn!r}: {LOOK_FOR_ROWS}")
+        changed_nothing = rows == 0 and self._mode != "overwrite"
+        if not (changed_nothing or self._live_files() or self.target.still_holds(self._txn)):
+            raise Refused(
+                f"{self.target.name} has been rolled back since the txn {self._txn!r} was committed, "
+                f"or has rewritten its files and cleared the history that would tell: {LOOK_FOR_ROWS}"
+            )
         self.target.show()
         return {"status": "succeeded", "rows_out": rows, "already_committed": True}
 
