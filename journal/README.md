@@ -204,6 +204,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [cost-of-the-fixes-since-08eb69c1](cost-of-the-fixes-since-08eb69c1.md): the slice takes as long as before.
 - [a-morsel-is-its-plan](a-morsel-is-its-plan.md): what a morsel gives depends on its logged plan alone, or the step begins again.
 - [checks-of-contents](checks-of-contents.md): the engine compares keys and pieces by their hashes, since right counts hid wrong rows.
+- [receipts](receipts.md): a lookup proves with three sums that each key got its own answer, once.
 - [rare-paths-meet](rare-paths-meet.md): a campaign forces each of the planner's rare paths under each way to recover, and counts the pairs that ran.
 - [meaning-in-the-type](meaning-in-the-type.md): the binder knows units, zones, calendars, categories and collations.
 - [an-output-describes-itself](an-output-describes-itself.md): each file has its partitions' types and its footer's checksum.

@@ -11,6 +11,7 @@ Two wrong answers were committed with status 0, though every count added up. [Wr
 | The keys that a morsel tells, with those that it had asked for | Their sum is logged with the morsel | Before its last piece | Fails the worker's step |
 | The keys that an owner has heard of a telling, with those that were told | A morsel's last page has their sum for the buckets that were asked for | A telling ends | Fails the worker's step |
 | The keys that an owner has heard of a wave, with those that were asked | Each request has the sum of the wave's keys for that owner, whether it comes directly, through a corner or the store, or after a second server has answered | The wave's last key comes | Fails the worker's step |
+| The rows that a wave holds for each key, with those that servers have found | [Receipts](receipts.md) | Before the wave is joined | Fails the job |
 | The match flags that were loaded, with those that were saved | The sum of their keys is saved with them | They are loaded | Fails the worker's step |
 | The rows that a lookup gives, with what its keys stand for | A count. With a condition, it is of the rows that it takes | A reading ends | Fails the worker's step |
 | The morsels that a rank has got, with the plan's, also through the store | A sum of hashes of each one's maker, number and places | A fetch ends | Fails the worker's step |

@@ -16,6 +16,7 @@ Moving them was not enough. Reading the code showed two more ways for a program 
 Had the two workers ordered their keys differently, every count would agree and rows would get wrong partners. We know of no way for that to happen, but after a round's first abandonment nothing would have shown it.
 So the last message of an answer now has a CRC-32 of the request, and the asker fails the job unless that is its own: `TestALookupTakesNoAnswersToAnotherRequest`.
 It costs a byte in each message of answers, four more in the last, and a CRC of the keys at each end. The time was not measured.
+[Receipts](receipts.md) later replaced this checksum and its test.
 
 A lookup's round now has these checks:
 

@@ -42,9 +42,21 @@ const (
 	flags    = "internal/engine/bucket/flags.go"
 	sorter   = "internal/engine/op/shuffle/sort.go"
 	answered = "internal/engine/op/pair/answered.go"
+	stream   = "internal/engine/op/lookup/stream.go"
+	wave     = "internal/engine/op/lookup/wave.go"
+	serve    = "internal/engine/op/lookup/serve.go"
+	// This test has second servers, pages and kept answers on every run, and no match flags. The lookup must fail before it gives a wrong row.
+	asking = "./internal/engine/op/lookup -run TestAnswersAndFlags.*/without_flags"
 	// These jobs are aimed at no bug. Some must fail or recover, and none may commit wrong rows.
 	drawn     = "-C test ./pairs -parallel=16"
 	manyDrawn = drawn + " -seeds=2000 -failfast -timeout=1h"
+)
+
+// The code that asks a second server, and two bugs for it.
+const (
+	marshalPart = "keys, _ := s.keys.Marshal(nil, byPart[i], everything)\n"
+	swapTwo     = "if n := byPart[i]; len(n) > 2 { n[1], n[2] = n[2], n[1] }\n"
+	dropLast    = "byPart[i] = byPart[i][:max(len(byPart[i])-1, 0)]\n"
 )
 
 var mutants = []mutant{
@@ -55,7 +67,7 @@ var mutants = []mutant{
 	{1, "commit without covering the input", "internal/engine/plan/planner/steps.go", "p.mustRead() && err != nil", "false && err != nil", "./internal/engine/plan/planner"},
 	{1, "count a morsel twice", take, "probe.Outcomes.Add(d.Outcomes)", "probe.Outcomes.Add(d.Outcomes)\nif rank == 0 && !probe.Leftover { probe.leave(slice) }", schedule},
 	{1, "give a bucket a pass twice", deal, "work.ID, work.Buckets = pass.ID, pass.Lacking", "work.ID, work.Buckets = pass.ID, plan.Below(d.Set.Buckets)", schedule},
-	{1, "take keys that were not heard for heard", "internal/engine/op/lookup/serve.go", "if l.hearing.lacking[asker] > 0 {", "if false {", leftover},
+	{1, "take keys that were not heard for heard", serve, "if l.hearing.lacking[asker] > 0 {", "if false {", leftover},
 	{1, "lose the match flags of a dead server", take, "set.lack(lost, t.scanned)", "", schedule},
 	{1, "lose the match flags that a second server set", take, "if t.anyScanned(f.Unheard) {", "if false {", schedule},
 	{1, "lose the saved match flags", flags, "t.Matched.Set(numbers...)", "", leftover},
@@ -64,12 +76,28 @@ var mutants = []mutant{
 	{1, "end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", running},
 	{1, "send one row twice and another not at all", sorter, "s.outbox.rows.Add(b, s.rows, s.to)",
 		"wrong := slices.Clone(s.rows)\nif len(wrong) > 1 { wrong[0] = wrong[1] }\ns.outbox.rows.Add(b, wrong, s.to)", running},
+	{1, "lookup: swap two keys' numbers when second servers are asked", stream, marshalPart, marshalPart + swapTwo, asking},
+	{1, "lookup: drop the last key of each part of a page that is asked again", stream, marshalPart, dropLast + marshalPart, asking},
+	{1, "lookup: drop the last key that a page had no room for", stream, "a.numbers[a.Done:]...)", "a.numbers[a.Done:max(int(a.Done), len(a.numbers)-1)]...)", asking},
+	{1, "lookup: ask the second server of other buckets", stream, "partOf[b%place.Cut] = i", "partOf[b%place.Cut] = (i + 1) % len(parts)", asking},
+	{1, "lookup: begin a page one row early", stream, "= a.Rows\n", "= a.Rows - 1\n", asking},
+	{1, "lookup: keep another key's answer", "internal/engine/op/lookup/again.go", "\tfor number, was := range earlier {",
+		"earlier[1], earlier[2] = earlier[2], earlier[1]\nfor number, was := range earlier {", asking},
+	{1, "lookup: give two rows each other's keys", wave, "Add(w.keyOf, &keys)\n", "Add(w.keyOf, &keys)\nw.keyOf[1], w.keyOf[2] = w.keyOf[2], w.keyOf[1]\n", asking},
+	{1, "lookup: leave a row out of a page", serve, "\tn, size := a.fit(found.Rows)",
+		"if found.Len() > 9 && found.Places[0] != found.Places[1] { found = found.Slice(1, found.Len()) }\nn, size := a.fit(found.Rows)", asking},
+	{1, "drawn: swap two keys' numbers when second servers are asked", stream, marshalPart, marshalPart + swapTwo, drawn},
+	{1, "drawn: drop the last key of each part of a page that is asked again", stream, marshalPart, dropLast + marshalPart, drawn},
+	{1, "drawn: swap two keys' numbers in a merged request", "internal/engine/op/lookup/lookup.go", "\t\ts, q := streams[i], questions[i]\n",
+		"s, q := streams[i], questions[i]\nif n := q.numbers; len(n) > 1 { n[0], n[1] = n[1], n[0] }\n", drawn},
+	{1, "drawn: swap two keys' numbers on their way through the store", "internal/engine/op/lookup/store.go", "\t\t\ts.sent, x.open[s.Owner] =",
+		"if n := q.numbers; len(n) > 1 { n[0], n[1] = n[1], n[0] }\ns.sent, x.open[s.Owner] =", drawn},
 	{1, "drawn: tell the keys of another morsel", fill, "Keys: asked[m.PlaceSpan]", "Keys: asked[split.PlaceSpan(m.Position())]", manyDrawn},
 	{1, "drawn: end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", manyDrawn},
 	{1, "drawn: lose one saved flag", flags, "t.Matched.Set(numbers...)", "t.Matched.Set(numbers[min(len(numbers), 1):]...)", drawn},
 	{1, "drawn: set one flag that was not saved", flags, "flags[bucket][bit/8]>>(bit%8)&1 != 0", "(bit+bucket == 0 || flags[bucket][bit/8]>>(bit%8)&1 != 0)", drawn},
 	{1, "drawn: lose one key that is told", sorter, "s.outbox.addKey(to, s.bare)", "if row != 9 { s.outbox.addKey(to, s.bare) }", drawn},
-	{1, "drawn: hear one key for another", "internal/engine/op/lookup/serve.go", "a.numbers = t.Keys.Find(",
+	{1, "drawn: hear one key for another", serve, "a.numbers = t.Keys.Find(",
 		"if l.flags && q.Offset == 0 && q.End > 0 && from == 1 { a.keys.Hashes[0]++ }\na.numbers = t.Keys.Find(", drawn},
 	{1, "drawn: route a row nowhere behind a filter", sorter, "s.count.Keyed++\n", "s.count.Keyed++\nif row == 0 { continue }\n", drawn},
 	{1, "drawn: route a row twice behind a filter", sorter, "\trejected := s.keys.Rejected\n",
@@ -121,8 +149,8 @@ var mutants = []mutant{
 
 var failure = regexp.MustCompile(`(?m)^--- FAIL: (\w+)|^(panic): `)
 
-// wrongAnswer is how test/pairs says that no check has stopped a job.
-var wrongAnswer = regexp.MustCompile(`a wrong answer was committed.*`)
+// wrongAnswer is how test/pairs and the lookup's tests say that no check has stopped a job.
+var wrongAnswer = regexp.MustCompile(`a wrong answer was (committed|given).*`)
 
 func main() {
 	missed, chosen := 0, regexp.MustCompile(strings.Join(os.Args[1:], "|"))

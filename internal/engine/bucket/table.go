@@ -121,6 +121,11 @@ func newTable(s *Set, buckets split.BucketSpan, expected, room float64) *Table {
 // Partition returns that of the table's buckets.
 func (t *Table) Partition() int { return int(t.buckets.From) / place.Cut }
 
+// Covers reports whether a key that is sent to the table's partition falls in its buckets.
+func (t *Table) Covers(hash uint64) bool {
+	return t.buckets.Rows() == place.Cut || uint64(int64(t.set.BucketOf(hash))-t.buckets.From%place.Cut) < uint64(t.buckets.Rows())
+}
+
 // overflowed reports whether the rows have outgrown their room, and are gone.
 func (t *Table) overflowed() bool { return t.weights != nil }
 

@@ -56,6 +56,27 @@ func (g *Groups) Rows(key int32) []int32 {
 	return g.rows[key+1:][:bit(g.rows[key+1] != None)]
 }
 
+// Count returns how many rows a key has, which may be None.
+func (g *Groups) Count(key int32) int32 {
+	if g.starts == nil {
+		return int32(bit(g.rows[key+1] != None))
+	}
+	return g.starts[key+1] - g.starts[max(key, 0)]
+}
+
+// NotEmpty flags those of the first n keys that have a row.
+func (g *Groups) NotEmpty(n int) Bitset {
+	flags := NewBitset(n)
+	for i := range flags {
+		var word uint32
+		for key := max(32*i-1, 0); key < min(32*i+31, n); key++ { // Bit 0 is None's.
+			word |= uint32(min(g.Count(int32(key)), 1)) << (uint(key+1) % 32)
+		}
+		flags[i].Store(word)
+	}
+	return flags
+}
+
 // Len returns how many keys there are.
 func (g *Groups) Len() int {
 	if g.starts == nil {

@@ -29,9 +29,13 @@ func (r *Router) home(side Side, hash uint64) Targets {
 func (r *Router) Deciders(side Side, hash uint64) Targets { return r.home(side.Other(), hash) }
 
 // Hearers returns the partitions that must hear a key which a morsel looks up: those that answer, and those that only set its match flag.
-// A key with a grid is answered by one column, which has each of its partners once.
 func (r *Router) Hearers(hash uint64, stay int) (answering, deciding Targets) {
-	return r.Of(Probe, hash, int64(stay), stay), r.Deciders(Probe, hash)
+	return r.Answering(hash, stay), r.Deciders(Probe, hash)
+}
+
+// Answering returns those that answer. A key with a grid is answered by one column, which has each of its partners once.
+func (r *Router) Answering(hash uint64, stay int) Targets {
+	return r.Of(Probe, hash, int64(stay), stay)
 }
 
 // Decides reports whether a partition that was sent a row is the one that decides for it.

@@ -17,23 +17,24 @@ func (w *wave) recall(ctx context.Context) error {
 	if w.last, w.recalled = nil, index.NewBitset(w.distinct.Len()); last == nil {
 		return nil
 	}
-	var known, found []int32
-	earlier := last.distinct.Find(nil, &w.keys)
+	var known []int32
+	earlier, rows := last.distinct.Find(nil, &w.keys), 0
 	for number, was := range earlier {
-		if was != index.None {
-			known = append(known, int32(number))
+		if was == index.None {
+			continue
 		}
-		if last.found.Has(was) {
-			found = append(found, int32(number))
-		}
+		known = append(known, int32(number))
+		hash, n := last.keys.Hashes[was], int(last.groups.Count(was))
+		w.receipts.finish(hash, lastWave)
+		w.receipts.addRows(hash, rows, n)
+		rows += n
 	}
 	w.recalled.Set(known...)
-	if w.found.Set(found...); !w.needsRows() {
-		return nil
-	}
-	most := w.page/(last.answers.Widest+1) + 1
-	return last.answers.Groups.Match(earlier, 0, new(index.Pairs), func(p index.Pairs) error {
-		w.answerOf = append(w.answerOf, p.Places...)
+	return last.groups.Match(earlier, 0, new(index.Pairs), func(p index.Pairs) error {
+		if w.answerOf = append(w.answerOf, p.Places...); !w.needsRows() {
+			return nil
+		}
+		most := w.page/(last.answers.Widest+1) + 1
 		for rows := range slices.Chunk(p.Rows, most) {
 			w.batch.Reset()
 			last.answers.Rows.Gather(w.batch.Columns, rows)

@@ -12,6 +12,7 @@
 //	again.go    those that the morsel before has too
 //	stream.go   asking for one range of buckets: its owner, and others if that is late
 //	message.go  requests and replies
+//	receipt.go  the proof that each key has got its own answer
 //	serve.go    answering, and following whose keys have been heard
 //	store.go    the same messages in two all-to-alls, for an exchange through the store
 package lookup
@@ -154,10 +155,10 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows,
 		return nil, err
 	}
 	l.Mark(plan.MarkAnswered)
-	l.record(w)
 	if err := w.group(); err != nil {
 		return nil, err
 	}
+	l.record(w)
 	if l.waves < len(l.Morsels) {
 		l.last = w
 	}
@@ -230,7 +231,7 @@ func (l *Lookup) askMerged(ctx context.Context, running *errgroup.Group, sibling
 	return siblings.Merged(ctx, topic, requests, func(i int, asking *ask.Request, data []byte) error {
 		s, q := streams[i], questions[i]
 		if data != nil {
-			r, err := check(data, s.Owner, checksum(q.data[1:]))
+			r, err := check(data, s.Owner)
 			if err == nil {
 				err = s.take(ctx, q, []answer{{q.numbers, r}}, true)
 			}

@@ -81,6 +81,11 @@ type trial struct {
 	// firstWave, if not zero, is how many of its keys a rank looks up before all, with so much room.
 	firstWave int
 	room      int64
+	// flagless says that no bucket keeps match flags, so owners do not compare the keys that they hear.
+	flagless bool
+	// These, if not nil, are applied to every message on its way.
+	changeRequest func(*request)
+	changeReply   func(*reply)
 
 	set    *bucket.Set
 	pieces map[int][][]byte // by bucket
@@ -123,6 +128,9 @@ func (x *trial) fetch(_ context.Context, ranges []split.BucketSpan, each func(in
 func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	rank, all := int(r.Rank()), plan.Below(ranks*place.Cut)
 	task := plan.Task{Query: plan.Query{Sets: []plan.Set{{Buckets: all.Len()}}}, Undecided: []plan.Ranges{all}, Sizes: plan.Sizes{Lookup: cmp.Or(x.room, 64*plan.MiB), Message: plan.KiB}}
+	if x.flagless {
+		task.Undecided[0] = nil
+	}
 	if x.heirsDecline {
 		task.Sizes.Estimated = float64(r.Memory())
 	}
@@ -158,7 +166,7 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 			return nil, err
 		}
 		x.askedFor.Add(int64(q.End - q.Offset))
-		return l.Serve(ctx, from, data)
+		return x.serve(ctx, l, from, q)
 	})
 	r.Serve(l.Asker.Serve)
 	keys := keysOf(rank)
@@ -176,10 +184,32 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	case <-l.Heard():
 	case <-ctx.Done():
 	}
+	if x.flagless {
+		return ctx.Err()
+	}
 	var decided plan.Done
 	buckets.Own(buckets.Layout.Given(rank, all))[0].Decide(plan.Unpaired{}, &decided)
 	x.matched.Add(decided.Outcomes.Matched)
 	return ctx.Err()
+}
+
+func (x *trial) serve(ctx context.Context, l *Lookup, from int, q request) ([]byte, error) {
+	if x.changeRequest != nil {
+		x.changeRequest(&q)
+	}
+	data, err := q.marshal()
+	if err != nil {
+		return nil, err
+	}
+	if data, err = l.Serve(ctx, from, data[1:]); err != nil || x.changeReply == nil {
+		return data, err
+	}
+	var r reply
+	if err := r.unmarshal(data); err != nil {
+		return nil, err
+	}
+	x.changeReply(&r)
+	return r.marshal()
 }
 
 // lookUp fails unless each key comes once with each of its partners, or by itself if it has any.
@@ -205,7 +235,7 @@ func (x *trial) lookUp(ctx context.Context, l *Lookup, keys []int64) error {
 		column := func(i int) []int64 { return columnar.Values[int64](&flat.Columns[i]) }
 		last := len(flat.Columns) - 1
 		if !slices.Equal(column(0), column(last-1)) {
-			return errors.New("a row has the partner of another")
+			return errors.New("a wrong answer was given: a row has the partner of another")
 		}
 		for row, k := range column(0) {
 			got[[2]int64{k, column(last)[row]}]++
@@ -213,7 +243,7 @@ func (x *trial) lookUp(ctx context.Context, l *Lookup, keys []int64) error {
 		return nil
 	}})
 	if err == nil && !maps.Equal(got, want) {
-		err = fmt.Errorf("%d distinct rows came, which are not each of the %d once", len(got), len(want))
+		err = fmt.Errorf("a wrong answer was given: %d distinct rows came, which are not each of the %d once", len(got), len(want))
 	}
 	return err
 }
@@ -229,6 +259,7 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 		"in two waves":        {pairs: true, answersBeforeLate: 20, firstWave: 100},
 		"those without pairs": {answersBeforeLate: 1, firstWave: 100},
 		"without pairs":       {answersBeforeLate: 1},
+		"without flags":       {pairs: true, answersBeforeLate: 20, firstWave: 100, flagless: true},
 		"heirs out of room":   {pairs: true, answersBeforeLate: 20, heirsDecline: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -238,7 +269,7 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 			if _, err := locksteptest.Run(t, lockstep.Program{Name: "lookup", Step: x.step}, locksteptest.Options{Ranks: ranks}).Wait(); err != nil {
 				t.Fatal(err)
 			}
-			if x.matched.Load() != matched || x.secondsWon.Load() > 0 == x.heirsDecline {
+			if !x.flagless && x.matched.Load() != matched || x.secondsWon.Load() > 0 == x.heirsDecline {
 				t.Errorf("%d rows have their flag, of %d. Second servers won %d times", x.matched.Load(), matched, x.secondsWon.Load())
 			}
 		})

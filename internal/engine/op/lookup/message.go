@@ -3,7 +3,6 @@ package lookup
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"slices"
 
 	"lockstep/internal/data/columnar/mem"
@@ -95,11 +94,11 @@ type reply struct {
 
 type trailer struct {
 	Status status
-	// Checksum is that of the request, whose first Done keys are now answered in full, and so many Rows of the next.
-	Checksum   uint32
+	// The request's first Done keys are now answered in full, and so many Rows of the next.
 	Done, Rows int32
-	// Sent counts the frame's rows, and Size their bytes as the Limit does.
-	Sent, Size uint32
+	// Size is the bytes of the frame's rows, as the Limit counts them.
+	Size    uint32
+	Receipt receipt
 }
 
 type status uint8
@@ -113,7 +112,7 @@ const (
 )
 
 func (r *reply) marshal() ([]byte, error) {
-	data := appendFields(r.frame, uint32(r.Status), r.Checksum, uint32(r.Done), uint32(r.Rows), r.Sent, r.Size)
+	data := appendFields(r.frame, uint32(r.Status), uint32(r.Done), uint32(r.Rows), r.Size, r.Receipt.Keys, r.Receipt.Rows, r.Receipt.Order)
 	data = append(data, byte(len(data)-len(r.frame)))
 	return data, shuffle.CheckSize(data)
 }
@@ -126,13 +125,9 @@ func (r *reply) unmarshal(data []byte) error {
 	r.frame = data[:last-int(data[last])]
 	in := &mem.Cursor{Rest: data[len(r.frame):last]}
 	readFields(in, &r.Status)
-	readFields(in, &r.Checksum)
 	readFields(in, &r.Done, &r.Rows)
-	if readFields(in, &r.Sent, &r.Size); in.Failed {
+	if readFields(in, &r.Size, &r.Receipt.Keys, &r.Receipt.Rows, &r.Receipt.Order); in.Failed {
 		return errMalformed
 	}
 	return nil
 }
-
-// checksum is of a request without its first byte.
-func checksum(request []byte) uint32 { return crc32.ChecksumIEEE(request) }

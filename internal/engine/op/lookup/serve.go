@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/bucket"
 	"lockstep/internal/engine/index"
@@ -28,7 +29,7 @@ func (l *Lookup) Serve(ctx context.Context, from int, data []byte) ([]byte, erro
 			return false
 		})
 	}
-	if r.Checksum = checksum(data); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return r.marshal()
@@ -98,7 +99,7 @@ type answerer struct {
 func (a *answerer) page(last trailer) (r reply) {
 	found := a.match(last)
 	n, size := a.fit(found.Rows)
-	r.Done, r.Sent, r.Size = int32(len(a.numbers)), uint32(n), uint32(size)
+	r.Done, r.Size = int32(len(a.numbers)), uint32(size)
 	if n < found.Len() {
 		r.Done = found.Places[n]
 		r.Rows = a.skipped(last, r.Done)
@@ -106,7 +107,7 @@ func (a *answerer) page(last trailer) (r reply) {
 			r.Rows++
 		}
 	}
-	if n == 0 {
+	if r.Receipt = a.receipt(last, r.trailer); n == 0 {
 		return r
 	}
 	if a.batch.Reset(); a.pairs {
@@ -117,6 +118,35 @@ func (a *answerer) page(last trailer) (r reply) {
 	}
 	r.frame = a.packer.Frame(a.batch, a.compress)
 	return r
+}
+
+// receipt returns that of a page which follows another. It asks the table what each key has, and does not look at the rows that are sent.
+func (a *answerer) receipt(last, page trailer) (r receipt) {
+	rows, partition, hashes := 0, a.table.Partition(), a.keys.Hashes
+	begun := last.Rows > 0 || len(a.request.skips) > 0
+	for place := last.Done; place <= page.Done && int(place) < len(a.numbers); place++ {
+		hash, from, to := hashes[place], int32(0), page.Rows
+		if begun {
+			from = a.skipped(last, place)
+			r.resume(hash, from)
+		}
+		if place == page.Done {
+			r.pause(hash, to)
+		} else if to = a.partners(a.numbers[place]); a.table.Covers(hash) {
+			r.finish(hash, partition)
+		}
+		r.addRows(hash, rows, int(to-from))
+		rows += int(to - from)
+	}
+	return r
+}
+
+// partners returns how many rows answer the key with some number in the table.
+func (a *answerer) partners(number int32) int32 {
+	if a.pairs {
+		return a.table.Groups.Count(number)
+	}
+	return int32(mem.Bit(number != index.None))
 }
 
 // skipped returns how many rows of the key at some place the asker has, after a page.

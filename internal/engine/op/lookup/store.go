@@ -28,8 +28,7 @@ type exchange struct {
 
 type pending struct {
 	*stream
-	numbers  []int32
-	checksum uint32
+	numbers []int32
 }
 
 // exchange takes part in the next wave's all-to-alls. They go on if ctx ends, since others wait for them.
@@ -70,7 +69,7 @@ func (x *exchange) request(ctx context.Context, out *lockstep.Sender) error {
 			if err != nil {
 				return err
 			}
-			s.sent, x.open[s.Owner] = s.sent+q.fresh, append(x.open[s.Owner], pending{s, q.numbers, checksum(q.data[1:])})
+			s.sent, x.open[s.Owner] = s.sent+q.fresh, append(x.open[s.Owner], pending{s, q.numbers})
 			if err := out.Send(ctx, lockstep.Rank(s.Owner), q.data[1:]); err != nil {
 				return err
 			}
@@ -115,10 +114,8 @@ func (x *exchange) reply(ctx context.Context, out *lockstep.Sender) error {
 }
 
 func (x *exchange) replyTo(ctx context.Context, out *lockstep.Sender, asker int, data []byte, refusal status) (failed error) {
-	sum := checksum(data)
 	send := func(page reply) bool {
 		var batch []byte
-		page.Checksum = sum
 		if batch, failed = page.marshal(); failed == nil {
 			failed = out.Send(ctx, lockstep.Rank(asker), batch)
 		}
@@ -145,7 +142,7 @@ func (x *exchange) collect(ctx context.Context, server int, data []byte) error {
 		return lockstep.Fatal(fmt.Errorf("rank %d has answered more than it was asked", server))
 	}
 	p := x.open[server][0]
-	r, err := check(data, server, p.checksum)
+	r, err := check(data, server)
 	if x.failures[server] = err; err == nil && x.noRoom == nil {
 		x.noRoom = p.collect(ctx, p.numbers, r)
 	}

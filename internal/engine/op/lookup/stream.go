@@ -243,31 +243,30 @@ func (s *stream) call(ctx context.Context, rank int, q question) (answer, error)
 	if err != nil {
 		return answer{}, err
 	}
-	r, err := check(data, rank, checksum(q.data[1:]))
+	r, err := check(data, rank)
 	if r.Status == declined {
 		s.declined()
 	}
 	return answer{q.numbers, r}, err
 }
 
-// check returns a rank's reply to the request with some checksum, unless it is no answer.
-func check(data []byte, rank int, sum uint32) (r reply, err error) {
+// check returns a rank's reply, unless it is no answer.
+func check(data []byte, rank int) (r reply, err error) {
 	if err := r.unmarshal(data); err != nil {
 		return r, fmt.Errorf("reading rank %d's answers: %w", rank, err)
 	}
-	switch {
-	case r.Status == declined:
+	switch r.Status {
+	case declined:
 		return r, ask.ErrDeclined
-	case r.Status == overflowed:
+	case overflowed:
 		return r, bucket.ErrOverflow
-	case r.Status == refused:
+	case refused:
 		return r, ErrRefused
-	case r.Status == swamped:
+	case swamped:
 		return r, ErrSwamped
-	case r.Checksum != sum:
-		return r, lockstep.Fatal(fmt.Errorf("rank %d has answered other keys than it was asked for", rank))
+	default:
+		return r, nil
 	}
-	return r, nil
 }
 
 // tell sends the owner the keys that others have answered, and does not wait. If it was only a little late, it can

@@ -30,9 +30,13 @@ type wave struct {
 	mu          sync.Mutex // for the rest, once keys are asked for
 	held        int64
 	answerBytes int
-	answers     *pair.Partners
-	answerOf    []int32      // by answer, its key
-	found       index.Bitset // flags the keys that have a partner
+	answers     *pair.Partners // nil unless it needsRows
+	answerOf    []int32        // by answer, its key
+	receipts    receipt        // for all answers
+
+	// These are set once all keys are answered.
+	groups *index.Groups // the answers, by key
+	found  index.Bitset  // flags the keys that have a partner
 }
 
 // hold raises the wave's reservation to some bytes beside those of keyOf, and waits for earlier waves to free them.
@@ -59,8 +63,12 @@ func (w *wave) readKeys(ctx context.Context, in op.Rows) error {
 	err := in.Read(ctx, op.Want{Fields: w.Plan.Key}, op.Consumer{Take: func(b op.Batch) error {
 		b.Keys(format, &keys)
 		w.keyOf = distinct.Add(w.keyOf, &keys)
+		numbers := w.keyOf[len(w.keyOf)-b.Rows():]
 		for _, row := range keys.Rejected {
-			w.keyOf[len(w.keyOf)-b.Rows()+int(row)] = pair.Rejected
+			numbers[row] = pair.Rejected
+		}
+		if !areNumbered(&keys, numbers, distinct.Keys.Hashes) {
+			return lockstep.Fatal(errOtherKeys)
 		}
 		return w.hold(ctx, distinct.Size())
 	}})
@@ -104,14 +112,21 @@ func (w *wave) route(stay int) (streams []*stream) {
 func (w *wave) expectAnswers() {
 	const margin = 1.1
 	distinct, limit := len(w.keys.Hashes), int(w.Sizes.LargestWave())
-	if w.found = index.NewBitset(distinct); !w.needsRows() {
+	if w.answerOf = make([]int32, 0, distinct+1); !w.needsRows() {
 		return
 	}
 	room := huge.Make[byte](0, min(int(margin*float64(distinct)*w.Buckets.Set.RowBytes), limit))
 	w.answers = &pair.Partners{Rows: columnar.NewRowStore(w.schema, w.schema.LeavesOf(nil)[:len(w.schema.Leaves)-1], room), Padding: int32(distinct)}
 	w.answers.Rows.Limit(limit)
 	w.answers.Rows.Expect(distinct + 1)
-	w.answerOf = make([]int32, 0, distinct+1)
+}
+
+// answered returns how many answers the wave holds.
+func (w *wave) answered() int {
+	if w.needsRows() {
+		return w.answers.Rows.Rows()
+	}
+	return len(w.answerOf)
 }
 
 // collect adds a reply to a request for the keys with some numbers.
@@ -123,16 +138,17 @@ func (w *wave) collect(ctx context.Context, numbers []int32, r reply) error {
 	if err := batch.AppendFrame(r.frame); err != nil {
 		return fmt.Errorf("reading a lookup's answers: %w", err)
 	}
-	if batch.Rows() != int(r.Sent) {
-		return lockstep.Fatal(fmt.Errorf("%d answers were sent, but %d were received", r.Sent, batch.Rows()))
+	if int(r.Done) > len(numbers) {
+		return lockstep.Fatal(errNotOnce)
 	}
-	before := len(w.answerOf)
+	w.receipts.add(r.Receipt, w.answered())
 	for _, place := range columnar.Values[int32](&batch.Columns[len(batch.Columns)-1]) {
+		if uint(place) >= uint(len(numbers)) {
+			return lockstep.Fatal(errOtherAnswers)
+		}
 		w.answerOf = append(w.answerOf, numbers[place])
 	}
-	w.found.Set(w.answerOf[before:]...)
 	if !w.needsRows() {
-		w.answerOf = w.answerOf[:before]
 		return nil
 	}
 	return w.appendBatch(ctx)
@@ -149,17 +165,18 @@ func (w *wave) appendBatch(ctx context.Context) error {
 	return lockstep.Fatal(w.answers.Append(batch))
 }
 
-// group groups all answers by key.
+// group groups all answers by key, and proves that each key has its own.
 func (w *wave) group() error {
-	if !w.needsRows() {
-		return nil
-	}
+	distinct := len(w.keys.Hashes)
 	if w.Plan.Pairs && w.Plan.Alone.Any() {
 		w.answerOf = append(w.answerOf, w.answers.Padding)
 		if err := w.answers.Append(pair.NullRow(w.schema)); err != nil {
 			return lockstep.Fatal(err)
 		}
 	}
-	w.answers.Groups = index.NewGroups(w.answerOf, int(w.answers.Padding)+1, []index.Range{{To: int32(len(w.answerOf))}})
-	return nil
+	w.groups = index.NewGroups(w.answerOf, distinct+1, []index.Range{{To: int32(len(w.answerOf))}})
+	if w.answerOf, w.found = nil, w.groups.NotEmpty(distinct); w.needsRows() {
+		w.answers.Groups = w.groups
+	}
+	return w.prove()
 }
