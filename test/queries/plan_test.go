@@ -93,7 +93,7 @@ func (r *raiser) raise(n *flow.Node) sql.Node {
 			in, sort.Keys = sort, append(sort.Keys, sql.SortKey{Value: on(columns, k.Value)[0], Descending: k.Descending, NullsFirst: k.NullsFirst})
 		}
 		if n.Sort.Limit != nil {
-			in = &sql.Limit{Input: in, Rows: *n.Sort.Limit}
+			in = &sql.Limit{Input: in, Rows: *n.Sort.Limit - n.Offset, Offset: n.Offset}
 		}
 		return in
 	case n.Map.Filter != nil:

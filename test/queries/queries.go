@@ -101,7 +101,7 @@ func (g *Generator) query(depth int, classes []class) result {
 	for i := range keys {
 		keys[i] += pick(g, "", "", "", " DESC", " ASC NULLS FIRST", " desc nulls last")
 	}
-	r.text, r.ordered = r.text+"\nORDER BY "+strings.Join(keys, ", ")+pick(g, "", "", "", " LIMIT 0", " LIMIT 1", " LIMIT 5", " LIMIT 5", " LIMIT 20"), true
+	r.text, r.ordered = r.text+"\nORDER BY "+strings.Join(keys, ", ")+pick(g, "", "", "", " LIMIT 0", " LIMIT 1", " LIMIT 5", " LIMIT 5 OFFSET 2", " LIMIT 20", " OFFSET 3"), true
 	return r
 }
 
@@ -225,6 +225,16 @@ func (s *selectList) addStar(f from) {
 	star, columns := "*", f.star
 	if t := pick(s.Generator, f.tables...); s.oneIn(2) {
 		star, columns = t.name+".*", t.columns
+	}
+	if i := s.IntN(len(columns)); columns[i].name != "" && count(columns, columns[i].name) == 1 && !strings.HasPrefix(columns[i].name, "k_") {
+		switch name := columns[i].name; s.IntN(4) {
+		case 0:
+			star, columns = star+" EXCLUDE ("+name+")", slices.Delete(slices.Clone(columns), i, i+1)
+		case 1:
+			if columns[i].class == integer && s.careless {
+				star += " REPLACE (" + s.operand(integer, f.qualified(), 1) + " AS " + name + ")"
+			}
+		}
 	}
 	s.items = append(s.items, star)
 	for _, c := range columns {

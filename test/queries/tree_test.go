@@ -49,7 +49,7 @@ func sqlOf(node sql.Node) string {
 		}
 		return from(n.Input) + " ORDER BY " + commas(keys)
 	case *sql.Limit:
-		return fmt.Sprint(from(n.Input), " LIMIT ", n.Rows)
+		return fmt.Sprint(from(n.Input), " LIMIT ", n.Rows, " OFFSET ", n.Offset)
 	}
 	var parts []string
 	for _, input := range node.(*sql.UnionAll).Inputs {

@@ -93,7 +93,7 @@ func (c *cutter) tryFewerPairs(n *Node) bool {
 	}
 	c.spool(try)
 	n.Holding.Tried = kept
-	*n = *either(try, limit, try.clone(), new(*n))
+	*n = *either(try, limit-n.Offset, try.clone(), new(*n))
 	return true
 }
 

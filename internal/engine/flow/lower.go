@@ -80,7 +80,7 @@ func (c *cutter) lowerSort(n *Node) {
 	load := plan.Footprint(size.Rows, size.Bytes()) / c.Bytes
 	placed := in.placed(order.Keys)
 	switch source := in.spine()[0]; {
-	case n.Holding.Verdict == untried && size.Rows <= tinyRows && load <= broadcastRoom:
+	case n.Offset == 0 && n.Holding.Verdict == untried && size.Rows <= tinyRows && load <= broadcastRoom:
 	case order.Limit != nil:
 		c.limit(n, &Node{Schema: n.Schema, Size: in.Size, Inputs: n.Inputs, Sort: &plan.Order{Keys: order.Keys}, Holding: n.Holding})
 		return
@@ -125,7 +125,7 @@ func (n *Node) onOneRank() *Node {
 // limit makes a sort the first of some rows.
 func (c *cutter) limit(sort, rows *Node) {
 	c.spool(rows)
-	rows.Scan.Span = &split.Span{To: *sort.Sort.Limit}
+	rows.Scan.Span = &split.Span{From: sort.Offset, To: *sort.Sort.Limit}
 	*sort = Node{Schema: sort.Schema, Size: sort.Size, Scan: rows.Scan}
 }
 

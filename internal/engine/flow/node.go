@@ -27,6 +27,8 @@ type Node struct {
 	Aggregate *plan.Aggregate `json:",omitempty"`
 	// Sort has Keys, a Limit or both. With only a Limit, it keeps the order of an input that is sorted.
 	Sort *plan.Order `json:",omitempty"`
+	// Offset is how many of the rows within a Sort's Limit are left out.
+	Offset int64 `json:",omitempty"`
 	// Union gives the rows of all its inputs, which have its Schema.
 	Union bool `json:",omitempty"`
 

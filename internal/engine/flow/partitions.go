@@ -15,7 +15,7 @@ func (n *Node) SortedFirstBy(keys []plan.SortKey) *Node {
 	case len(keys) == 0:
 	case n.Sort != nil && len(n.Sort.Keys) > 0:
 		if c.Sort = (&plan.Order{Keys: slices.Concat(keys, n.Sort.Keys)}); n.Sort.Limit != nil {
-			c.Inputs = []*Node{n} // The first order picks the rows.
+			c.Inputs, c.Offset = []*Node{n}, 0 // The first order picks the rows.
 		}
 	case n.Map != nil && (n.Map.Project != nil || n.Map.Compute != nil):
 		keys = slices.Clone(keys)

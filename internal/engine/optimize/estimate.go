@@ -32,7 +32,7 @@ func (*optimizer) sortRows(n *node) float64 {
 	if n.order.Limit == nil {
 		return n.rows
 	}
-	return min(n.rows, float64(*n.order.Limit))
+	return min(n.rows, float64(*n.order.Limit)) - float64(n.offset)
 }
 
 // joinRows also sets matched. It takes the keys of the table that has fewer to be among the other's, and earlier joins to have dropped keys at random.

@@ -9,7 +9,7 @@ import (
 // of one input stands between them and the rest of the query, so that all copies stay alike.
 func (o *optimizer) adoptLimit(b *sql.Limit) *node {
 	n := over(sorting, o.adopt(b.Input, true))
-	n.order.Limit = &b.Rows
+	n.order.Limit, n.offset = new(b.Offset+b.Rows), b.Offset
 	if o.adopted[b.At]++; o.copies[b.At] < 2 {
 		return n
 	}
@@ -18,19 +18,20 @@ func (o *optimizer) adoptLimit(b *sql.Limit) *node {
 	return o.extend(n, n.made, b.Columns())
 }
 
-// limited returns the first rows of n. A sort does less if it knows the limit.
-func limited(n *node, rows int64) *node {
+// limited returns the first rows of n, without the first offset of those. A sort does less if it knows the limit.
+func limited(n *node, rows, offset int64) *node {
 	if n.op == extending {
-		n.inputs[0] = limited(n.inputs[0], rows)
+		n.inputs[0] = limited(n.inputs[0], rows, offset)
 		return n
 	}
 	if n.op != sorting {
 		n.readAtMost(rows)
 		n = over(sorting, n)
 	}
-	if n.order.Limit == nil || rows < *n.order.Limit {
+	if rows += n.offset; n.order.Limit == nil || rows < *n.order.Limit {
 		n.order.Limit = &rows
 	}
+	n.offset = min(n.offset+offset, *n.order.Limit)
 	return n
 }
 

@@ -188,7 +188,7 @@ func (o *optimizer) lowerSort(n *node, needed []int, padded bool) relation {
 	for i, k := range n.order.Keys {
 		n.order.Keys[i].Value = in.bind(k.Value)
 	}
-	return in.under(&flow.Node{Sort: &n.order}, n.rows)
+	return in.under(&flow.Node{Sort: &n.order, Offset: n.offset}, n.rows)
 }
 
 func isColumn(e *expr.Expr) bool { return e.Op == expr.OpColumn }

@@ -90,7 +90,7 @@ func (o *optimizer) pushUnion(n *node, conditions []condition) *node {
 
 func (o *optimizer) pushSort(n *node, conditions []condition) *node {
 	if scope, _ := n.together(); scope == allRows {
-		return filtered(limited(o.push(n.inputs[0], nil), *n.order.Limit), tested(conditions))
+		return filtered(limited(o.push(n.inputs[0], nil), *n.order.Limit, n.offset), tested(conditions))
 	}
 	n.inputs[0] = o.push(n.inputs[0], conditions)
 	return n
@@ -101,7 +101,7 @@ func (n *node) isEmpty() bool {
 	if n.empty != nil {
 		return *n.empty
 	}
-	never := n.order.Limit != nil && *n.order.Limit == 0 || slices.ContainsFunc(n.conditions, func(c *expr.Expr) bool {
+	never := n.order.Limit != nil && *n.order.Limit == n.offset || slices.ContainsFunc(n.conditions, func(c *expr.Expr) bool {
 		return len(c.Columns()) == 0 && !must(expr.NewPruner(c, nil)).MayPass(1, nil)[0]
 	})
 	switch scope, _ := n.together(); {

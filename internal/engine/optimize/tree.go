@@ -32,6 +32,7 @@ type node struct {
 	made       []*expr.Expr // the groups, or a union's columns
 	branches   [][]*expr.Expr
 	order      plan.Order
+	offset     int64 // of a sort. Its limit counts these rows too
 	shared     int   // of a union: the place of the limit whose copies share its rows
 	empty      *bool // once it is known
 }

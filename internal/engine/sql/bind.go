@@ -145,7 +145,7 @@ func sorted(node Node, q *query, keys []*expr.Expr) Node {
 		node = sort
 	}
 	if q.limit != nil {
-		node = &Limit{node, *q.limit, q.limitAt}
+		node = &Limit{Input: node, Rows: *q.limit, Offset: q.offset, At: q.limitAt}
 	}
 	return node
 }

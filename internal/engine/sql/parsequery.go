@@ -38,14 +38,33 @@ func (p *parser) queryAfter(q *query) *query {
 	if p.accept("order by") {
 		q.order = list(p, p.orderItem)
 	}
-	if p.accept("limit") {
-		rows, err := strconv.ParseInt(strings.ReplaceAll(p.peek().text, "_", ""), 10, 63)
-		if err != nil || p.peek().kind != numberToken {
-			p.unexpected("a whole number of rows")
+	at, rows, limited, skips := p.peek().at, int64(noLimit), false, false
+	for range 2 {
+		if !limited && p.accept("limit") {
+			if limited = true; !p.skip("all") {
+				rows = p.rowCount()
+			}
+		} else if !skips && p.accept("offset") {
+			q.offset, skips = p.rowCount(), true
+			_ = p.skip("rows") || p.skip("row")
 		}
-		q.limit, q.limitAt = &rows, p.next().at
+	}
+	if rows < noLimit || q.offset > 0 {
+		q.limit, q.limitAt = &rows, at
 	}
 	return q
+}
+
+// noLimit is more rows than any table has. Limits and offsets can be added up without an overflow.
+const noLimit = 1 << 50
+
+func (p *parser) rowCount() int64 {
+	rows, err := strconv.ParseInt(strings.ReplaceAll(p.peek().text, "_", ""), 10, 63)
+	if err != nil || p.peek().kind != numberToken {
+		p.unexpected("a whole number of rows")
+	}
+	p.next()
+	return min(rows, noLimit)
 }
 
 func (p *parser) with() []withTable {
@@ -103,7 +122,7 @@ func (p *parser) selectItem() selectItem {
 		p.next()
 	}
 	if p.accept("*") {
-		return selectItem{value: star}
+		return p.starOptions(selectItem{value: star})
 	}
 	item := selectItem{value: p.expression()}
 	if p.accept("as") || isName(p.peek()) && !suffixes[p.peek().key] {

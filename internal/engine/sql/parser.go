@@ -61,9 +61,9 @@ const (
 // advice says what to write in place of keywords that DuckDB has.
 var advice = map[string]string{
 	"asof": aboutJoins, "natural": aboutJoins, "cross": aboutJoins, "positional": aboutJoins, "lateral": aboutJoins,
-	"except": aboutUnions, "intersect": aboutUnions, "exclude": aboutStars, "rename": aboutStars,
+	"except": aboutUnions, "intersect": aboutUnions, "rename": aboutStars,
 	"over": "there are no window functions", "window": "there are no window functions", "qualify": "there are no window functions",
-	"ilike": "write lower(x) LIKE", "escape": "LIKE has no escape character", "offset": "LIMIT takes only a number of rows",
+	"ilike": "write lower(x) LIKE", "escape": "LIKE has no escape character",
 }
 
 // unexpected refuses the next token, and says what could have come there: all that was tried, and some other things.
@@ -119,7 +119,7 @@ func (p *parser) label() token {
 }
 
 // afterList is what may follow a list. As in DuckDB, a comma before it is ignored.
-var afterList = wordSet(") ; from where group having union order limit")
+var afterList = wordSet(") ; from where group having union order limit offset")
 
 // list parses one or more items with commas between them.
 func list[T any](p *parser, item func() T) []T {

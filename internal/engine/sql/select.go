@@ -75,49 +75,36 @@ func (b *binder) block(q *query, env environment, correlated *scope) *block {
 func (k *block) resolveList() {
 	l := &selectList{aliases: map[string]int{}}
 	k.list = l
-	place := 0
+	var items []selectItem
 	for _, item := range k.selection.items {
-		if item.alias != "" {
+		items = append(items, k.withoutStar(item)...)
+		checkTerms(item.value.at, len(items))
+	}
+	if len(items) == 0 {
+		refuse(k.selection.items[0].value.at, "all columns are excluded")
+	}
+	for place, item := range items {
+		if item.alias != "" && !item.isOfStar {
 			l.aliases[columnar.LowerName(item.alias)] = place
 		}
-		place += max(1, len(k.starred(item.value)))
-		checkTerms(item.value.at, place)
 	}
-	for _, item := range k.selection.items {
-		add := func(name string, value *term) {
-			plain := ""
-			if value.kind == columnTerm && !value.hasAlias && item.alias == "" {
-				name, plain = value.text, value.text
-			}
-			l.names, l.plain, l.values = append(l.names, name), append(l.plain, plain), append(l.values, value)
-		}
+	for _, item := range items {
+		name, value, plain := item.alias, item.value, ""
 		switch t := item.value; {
-		case t.kind == starTerm:
-			for _, c := range k.starred(t) {
-				add(c.name, c.value.movedTo(t.at))
-			}
-		case item.alias != "":
-			add(item.alias, k.resolve(t))
+		case name != "":
 		case t.kind != nameTerm:
-			add(nameOf(t), k.resolve(t))
+			name = nameOf(t)
 		default:
-			add(t.path[len(t.path)-1], k.resolve(t))
+			name = t.path[len(t.path)-1]
 		}
-	}
-}
-
-// starred returns the columns that t stands for, if it is a star.
-func (k *block) starred(t *term) []column {
-	if t.kind != starTerm {
-		return nil
-	}
-	s := k.scope
-	if t.text != "" {
-		if s = s.table(t.at, t.text); s == nil {
-			refuse(t.at, "no table is called %q here, and .* is supported only for tables", t.text)
+		if !item.isOfStar {
+			value = k.resolve(value)
 		}
+		if value.kind == columnTerm && !value.hasAlias && (item.alias == "" || item.isOfStar) {
+			name, plain = value.text, value.text
+		}
+		l.names, l.plain, l.values = append(l.names, name), append(l.plain, plain), append(l.values, value)
 	}
-	return s.columns
 }
 
 func (k *block) bindWhere(parts []Node, env environment, correlated *scope) {

@@ -49,8 +49,8 @@ func (k *block) membership(t *term, values []*expr.Expr) []*expr.Expr {
 }
 
 func (k *block) joinCorrelated(kind JoinKind, t *term, inner *block) Node {
-	if q := t.query; q.order != nil || q.limit != nil && (*q.limit == 0 || t.args != nil) {
-		refuse(q.at, "ORDER BY and LIMIT are not supported in a subquery that uses the query around it")
+	if q := t.query; q.order != nil || q.limit != nil && (*q.limit == 0 || q.offset > 0 || t.args != nil) {
+		refuse(q.at, "ORDER BY, LIMIT and OFFSET are not supported in a subquery that uses the query around it")
 	}
 	join, member := newJoin(kind, k.input, inner.input, inner.correlation), k.membership(t, inner.values)
 	g := inner.grouping

@@ -9,7 +9,8 @@ type query struct {
 	single  *selection
 	parts   []*query
 	order   []orderItem
-	limit   *int64
+	limit   *int64 // noLimit if there is only an OFFSET
+	offset  int64
 	limitAt int
 }
 
@@ -32,6 +33,11 @@ type selection struct {
 type selectItem struct {
 	value *term
 	alias string
+	// Of a star: the names after EXCLUDE, and the values after REPLACE.
+	excluded []*term
+	replaced []selectItem
+	// isOfStar says that it is a column of a star that is written out. Its value is resolved, and its alias is only its name.
+	isOfStar bool
 }
 
 type orderItem struct {

@@ -92,10 +92,10 @@ type SortKey struct {
 	Descending, NullsFirst bool
 }
 
-// Limit keeps the first rows.
+// Limit keeps the first Rows that follow the first Offset.
 type Limit struct {
-	Input Node
-	Rows  int64
+	Input        Node
+	Rows, Offset int64
 	// At is its place in the text, and so the same in all its copies.
 	At int
 }

@@ -1,0 +1,52 @@
+package queries_test
+
+import (
+	"strings"
+	"testing"
+
+	"lockstep/locksteptest"
+	"lockstep/test/queries"
+)
+
+// answersEach runs each line as a job, and compares it with DuckDB.
+func (j judge) answersEach(t *testing.T, options locksteptest.Options, lines string) {
+	t.Helper()
+	for text := range strings.Lines(lines) {
+		text = strings.TrimSpace(text)
+		ordered := strings.Contains(text[strings.LastIndex(text, ")")+1:], "ORDER BY")
+		if outcome := j.run(t, queries.Query{Text: text, Ordered: ordered}, options, nil); outcome != same {
+			t.Errorf("%s\n%s", text, outcome)
+		}
+	}
+}
+
+func TestAnOffsetLeavesOutTheFirstRows(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT hash(i) % 1000003 AS a, i FROM range(200000) _(i)"}, func(j judge) {
+		j.answersEach(t, locksteptest.Options{Ranks: 3}, `SELECT * FROM t ORDER BY a, i LIMIT 7 OFFSET 3
+			SELECT * FROM t ORDER BY a, i OFFSET 123456 ROWS
+			SELECT * FROM t ORDER BY a, i OFFSET 199998 LIMIT 5
+			SELECT * FROM t WHERE i < 9 ORDER BY a, i LIMIT ALL OFFSET 50
+			SELECT * FROM t ORDER BY a, i LIMIT 0 OFFSET 5
+			SELECT count(*), count(DISTINCT i) FROM (SELECT i FROM t OFFSET 150000)
+			SELECT count(*) FROM (SELECT i FROM t LIMIT 10 OFFSET 199995)
+			SELECT * FROM (SELECT * FROM t ORDER BY a, i LIMIT 10 OFFSET 2) LIMIT 3 OFFSET 8
+			SELECT * FROM (SELECT * FROM t ORDER BY a, i LIMIT 10 OFFSET 2) OFFSET 20
+			SELECT * FROM (SELECT * FROM t ORDER BY a, i OFFSET 199990) WHERE i % 2 = 0
+			WITH w AS (SELECT i FROM t OFFSET 100000) SELECT count(*) FROM w x JOIN w y USING (i)`)
+	})
+}
+
+func TestAStarExcludesAndReplacesColumns(t *testing.T) {
+	withTables(t, small, func(j judge) {
+		for text := range strings.Lines(`SELECT * EXCLUDE (A, st, l) FROM t JOIN u USING (k)
+			SELECT * EXCLUDE (u.a, st, l) FROM t JOIN u ON t.k = u.k
+			SELECT u.* EXCLUDE a, t.s FROM t JOIN u USING (k)
+			SELECT * EXCLUDE k FROM u FULL JOIN v USING (k)
+			SELECT * REPLACE (-a AS A) FROM u ORDER BY a
+			SELECT * REPLACE (-a AS a) FROM u ORDER BY a + 0
+			SELECT * REPLACE k AS a FROM u WHERE a > 3
+			SELECT * EXCLUDE (st, l, s, d, b) REPLACE (sum(a) AS a) FROM t GROUP BY ALL`) {
+			j.expect(t, same, text)
+		}
+	})
+}
