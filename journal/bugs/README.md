@@ -354,6 +354,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lost-launch-of-a-spare](lost-launch-of-a-spare.md): If the launch of a spare was lost or throttled, the job had one spare fewer for good.
 - [lost-order-refuses-a-structs-other-members](lost-order-refuses-a-structs-other-members.md): `WHERE s.n > 5` was refused for a plain integer, because another member of the struct had categories whose order no file can keep.
 - [lost-uploads-fail-the-job](lost-uploads-fail-the-job.md): A job failed at once if the store lost most ranks' unfinished uploads, though no work had been tried twice.
+- [manifest-statistics-decide-rows](manifest-statistics-decide-rows.md): A job read deleted rows of an Iceberg table, or missed live ones, if the table's manifests had false statistics.
 - [many-collectives-exhaust-memory](many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
 - [many-cuts-overflow-a-timeout](many-cuts-overflow-a-timeout.md): After 32 silences in one ranged read, its tries get too little time.
 - [many-partitions-kill-workers](many-partitions-kill-workers.md): Thousands of partitions in no order killed small workers, for the files that they had ended.

@@ -181,6 +181,16 @@ def test_a_stored_partition_column_may_have_values_that_python_lacks(keys, refus
     refuses(stored_and_filed(t, in_path, pa.array([same, other]).cast(t)), "not what its column .p. holds")
 
 
+def test_a_stored_partition_column_is_read_if_its_writer_miscounts_nulls(refuses):
+    """pyarrow 10 counted none in a dictionary column."""
+    os.makedirs("t/p=eu")
+    pq.write_table(pa.table({"k": [1, 2], "p": ["eu", None]}), file := pathlib.Path("t/p=eu/a.parquet"))
+    one_null, version = b"\x36\x02\x28\x02eu", f"version {pa.__version__}".encode()
+    assert one_null in (data := file.read_bytes()) and version in data
+    file.write_bytes(data.replace(one_null, b"\x36\x00\x28\x02eu").replace(version, b"version 10.0.1"))
+    refuses(ds.dataset("t", partitioning="hive"), "not what its column .p. holds")
+
+
 def test_a_stored_partition_column_may_differ_if_the_job_does_not_read_it(keys):
     dataset = stored_and_filed(pa.bool_(), "true", [True, False])
     assert lockstep.join(dataset, keys, on="k", out="a", left_columns=["k"], workers=2).rows == 2

@@ -196,6 +196,37 @@ def test_position_deletes_are_applied(joins_as, refuses, table):
     refuses(table, "cannot read the delete file")
 
 
+@pytest.mark.parametrize(("low", "high"), [(b"z", b"a"), (b"a", b"b"), (b"file:///", b"file:///")], ids=str)
+def test_a_delete_file_applies_to_the_paths_that_it_holds_whatever_its_bounds_say(joins_as, table, low, high):
+    pq.write_table(pa.table({"file_path": table.inspect.files()["file_path"], "pos": [1]}), "deletes.parquet")
+    bounds = {"lower_bounds": {2147483546: low}, "upper_bounds": {2147483546: high}}
+    append_deletes(table, "deletes.parquet", content=DataFileContent.POSITION_DELETES, **bounds)
+    joins_as(table, ROWS.take([0, 2, 3]))
+
+
+def test_a_delete_file_spares_a_later_file_of_that_path_and_may_be_empty(joins_as, table):
+    later = os.path.abspath("later.parquet")
+    pq.write_table(ROWS.set_column(1, "k", pa.array(range(4, 8))), later, store_decimal_as_integer=True)
+    delete_rows(table, "a.parquet", [later], [0])
+    delete_rows(table, "b.parquet", pa.array([], pa.string()), pa.array([], pa.int64()))
+    table.add_files([later])
+    joins_as(table, pa.concat_tables([ROWS, pq.read_table(later).cast(ROWS.schema)]))
+
+
+def test_counts_of_zero_in_manifests_hide_no_file_from_a_job_or_an_overwrite(joins_as, empty, monkeypatch):
+    def without_counts(writer, real=ManifestWriterV2.to_manifest_file):
+        writer._added_files = 0
+        return real(writer)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(DataFile, "from_args", lambda real=DataFile.from_args, **given: real(**given | {"record_count": 0}))
+        patch.setattr(ManifestWriterV2, "to_manifest_file", without_counts)
+        empty.append(ROWS)
+    joins_as(empty, ROWS)
+    lockstep.sql("SELECT * FROM t", tables={"t": ROWS[:1]}, out=empty, mode="overwrite", workers=1, no_namespaces=True)
+    joins_as(empty, ROWS[:1])
+
+
 def test_position_deletes_in_a_partition_that_is_nan(empty, keys, monkeypatch):
     empty.update_spec().add_identity("quality").commit()
     files, nan = [os.path.abspath(name) for name in ("a.parquet", "b.parquet")], {"partition": Record(float("nan"))}

@@ -62,7 +62,7 @@ def test_columns_and_files_are_of_one_version(lake, monkeypatch):
         module, step = _delta, "_field"
     else:
         lake.load().update_schema().rename_column("k", "j").commit()
-        module, step = _iceberg, "_spelled"
+        module, step = _iceberg, "_partition"
     real = getattr(module, step)
     monkeypatch.setattr(module, step, lambda *given: (updater(table)(), real(*given))[1])
     assert write(table, "out").dataset().to_table().to_pydict() == ROWS.to_pydict()

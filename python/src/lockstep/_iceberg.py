@@ -1,28 +1,21 @@
 """The live files of an Iceberg table's current snapshot."""
 
 import copy
-import zlib
 from collections.abc import Sequence
 from datetime import date, datetime, time
 from decimal import Decimal
-from functools import partial
 from uuid import UUID
 
-import pyarrow as pa
 from pyiceberg.exceptions import RESTError
-from pyiceberg.io.pyarrow import _read_deletes
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent
+from pyiceberg.manifest import DataFile, FileFormat
 from pyiceberg.partitioning import PartitionSpec
-from pyiceberg.table import FileScanTask, Table
+from pyiceberg.table import Table
 from pyiceberg.table.name_mapping import MappedField
-from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.transforms import IdentityTransform
-from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, DoubleType, FixedType, IcebergType, ListType, MapType, NestedField, StructType
-from pyiceberg.utils.concurrent import ExecutorFactory
 from pyiceberg.utils.datetime import date_to_days, datetime_to_micros, time_to_micros
 
-from lockstep import _deleted, _releases, _schema
+from lockstep import _deleted, _manifests, _schema
 from lockstep._errors import Refused, unreadable
 
 # Any other, such as geometry, is left to the files.
@@ -34,24 +27,24 @@ TYPES = {name: name for name in ("boolean", "float", "double", "string", "binary
     "timestamp_ns": "timestamp_ntz_ns",
     "timestamptz_ns": "timestamp_ns",
 }
-COMPACT = "compact it with rewrite_data_files"
 
 
 def lines(table: Table) -> list[str]:
     table = copy.copy(table)  # Another thread may refresh the caller's.
     name = "the Iceberg table " + ".".join(table.name())
     try:
-        tasks = _tasks(table)
+        data, deletes = _manifests.to_read(table)
     except (ValueError, NotImplementedError) as error:
-        advice = f": {COMPACT}" if "equality deletes" in str(error) else ""
-        raise Refused(f"the files of {name} cannot be listed: {error}{advice}") from error
+        raise Refused(f"the files of {name} cannot be listed: {error}") from error
     except (OSError, RESTError) as error:
         raise unreadable(f"the files of {name} cannot be listed", error) from error
-    for task in tasks:
-        if task.file.file_format != FileFormat.PARQUET:
-            raise Refused(f"{task.file.file_path} of {name} is not a Parquet file")
+    if _manifests.meets_equality_deletes(table, data, deletes):
+        raise Refused(f"{name} has equality deletes: compact it with rewrite_data_files")
+    for _, file in data:
+        if file.file_format != FileFormat.PARQUET:
+            raise Refused(f"{file.file_path} of {name} is not a Parquet file")
     schema, specs = table.schema(), table.specs()
-    partitions = [_partition(specs[task.file.spec_id], task.file) for task in tasks]
+    partitions = [_partition(specs[file.spec_id], file) for _, file in data]
     # pyiceberg rounds a manifest's doubles to floats. What is no number refuses a file only if that lacks the column.
     for source in (column.field_id for column in schema.fields if isinstance(column.field_type, DoubleType)):
         for values in partitions:
@@ -61,36 +54,14 @@ def lines(table: Table) -> list[str]:
     columns = [_field(column, mapping.root if mapping else [], set().union(*partitions)) for column in schema.fields]
     names = {column.field_id: column.name for column in schema.fields}
     files = (
-        (_schema.url(task.file.file_path), {names[source]: value for source, value in values.items() if source in names})
-        for task, values in zip(tasks, partitions, strict=True)
+        (_schema.url(file.file_path), {names[source]: value for source, value in values.items() if source in names})
+        for (_, file), values in zip(data, partitions, strict=True)
     )
-    return _schema.lines(columns, files, _position_deletes(table, name, tasks))
-
-
-def _tasks(table: Table) -> list[FileScanTask]:
-    """pyiceberg finds a file's deletes by its partition, and so none if that is NaN. Then they are found by its spelling."""
-    if (snapshot := table.current_snapshot()) is None:
-        return []
-    tasks = list(table.scan(snapshot_id=snapshot.snapshot_id).plan_files())  # A catalog that plans would take its newest.
-    if not any("nan" in _spelled(task.file) for task in tasks):
-        return tasks
-    if all(manifest.content == ManifestContent.DATA for manifest in snapshot.manifests(table.io)):
-        return tasks
-    _releases.require("pyiceberg", "0.12.0", "applying deletes in a partition that is NaN")
-    from pyiceberg.table.delete_file_index import DeleteFileIndex
-
-    index, data = DeleteFileIndex(), []
-    for manifest in snapshot.manifests(table.io):
-        for entry in manifest.fetch_manifest_entry(table.io):
-            if entry.data_file.content == DataFileContent.DATA:
-                data.append((entry.sequence_number or 0, entry.data_file))
-            else:
-                index.add_delete_file(entry, Record(*_spelled(entry.data_file)))
-    return [FileScanTask(file, index.for_data_file(number, file, Record(*_spelled(file)))) for number, file in data]
-
-
-def _spelled(file: DataFile) -> list[str]:
-    return [repr(file.partition[i]) for i in range(len(file.partition))]
+    deleted = {
+        _schema.url(file.file_path): _deleted.at(positions, file.record_count, file.file_path)
+        for file, positions in _manifests.deleted_positions(table, name, data, deletes).items()
+    }
+    return _schema.lines(columns, files, deleted)
 
 
 def _field(field: NestedField, mapping: Sequence[MappedField], partitions: set[int], is_member: bool = False) -> _schema.Field:
@@ -140,64 +111,3 @@ def _stored(value: object) -> object:
     if isinstance(value, time):
         return time_to_micros(value)
     return value.bytes if isinstance(value, UUID) else value
-
-
-def _check_vectors(puffin: bytes) -> None:
-    """pyiceberg passes over their checksums."""
-    for blob in PuffinFile(puffin).footer.blobs:
-        data = puffin[blob.offset : blob.offset + blob.length]
-        if blob.compression_codec is None and zlib.crc32(data[4:-4]) != int.from_bytes(data[-4:], "big"):
-            raise ValueError("a deletion vector does not match its checksum")
-
-
-def _position_deletes(table: Table, name: str, tasks: list[FileScanTask]) -> dict[str, str]:
-    """Returns the deleted rows by URL. A delete file may name files that it does not apply to."""
-    applies_to: dict[DataFile, dict[str, DataFile]] = {}
-    for task in tasks:
-        for deletes in task.delete_files:
-            if deletes.content != DataFileContent.POSITION_DELETES:
-                raise Refused(f"{name} has equality deletes: {COMPACT}")
-            applies_to.setdefault(deletes, {})[task.file.file_path] = task.file
-    read = partial(_positions, table, name)
-    positions: dict[DataFile, list[pa.ChunkedArray]] = {}
-    for files, found in zip(applies_to.values(), ExecutorFactory.get_or_create().map(read, applies_to), strict=True):
-        for path in found.keys() & files.keys():
-            positions.setdefault(files[path], []).append(found[path])
-    return {
-        _schema.url(file.file_path): _deleted.at(lists, file.record_count, file.file_path) for file, lists in positions.items()
-    }
-
-
-def _positions(table: Table, name: str, deletes: DataFile) -> dict[str, pa.ChunkedArray]:
-    try:
-        if deletes.file_format == FileFormat.PUFFIN:
-            with table.io.new_input(deletes.file_path).open() as file:
-                _check_vectors(file.read())
-        return _read_deletes(table.io, deletes)
-    except (OSError, ValueError, LookupError) as error:
-        raise unreadable(f"cannot read the delete file {deletes.file_path} of {name}", error) from error
-
-
-def has_deleted_rows(table: Table, name: str, urls: set[str]) -> bool:
-    """Is `Target.has_deleted_rows`. It makes no scan, since an equality delete anywhere in the table would fail that."""
-    manifests = snapshot.manifests(table.io) if (snapshot := table.current_snapshot()) else []
-    if all(manifest.content == ManifestContent.DATA for manifest in manifests):
-        return False
-    entries = [(one.sequence_number or 0, one.data_file) for each in manifests for one in each.fetch_manifest_entry(table.io)]
-    # By partition, with all of them under the empty one, since deletes that have no partition are for the whole table.
-    wanted: dict[tuple[str, ...], dict[str, int]] = {}
-    for number, file in sorted(entries, key=lambda entry: entry[0]):
-        if _schema.url(file.file_path) in urls:
-            for partition in (), tuple(_spelled(file)):
-                wanted.setdefault(partition, {})[file.file_path] = number
-    for number, deletes in entries:
-        files = wanted.get(() if table.specs()[deletes.spec_id].is_unpartitioned() else tuple(_spelled(deletes)))
-        if not files or number < next(iter(files.values())):  # It is older than the oldest.
-            continue
-        if deletes.content == DataFileContent.EQUALITY_DELETES and any(added < number for added in files.values()):
-            return True
-        if deletes.content == DataFileContent.POSITION_DELETES:
-            found = _positions(table, name, deletes)
-            if any(len(found[path]) and files[path] <= number for path in found.keys() & files.keys()):
-                return True
-    return False

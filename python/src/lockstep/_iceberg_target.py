@@ -12,7 +12,7 @@ from pyiceberg.catalog import Catalog
 from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import MetricModeTypes, PrimitiveToPhysicalType, StatsAggregator, compute_statistics_plan
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestFile
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent
 from pyiceberg.partitioning import PartitionField
 from pyiceberg.schema import Schema, index_by_name, make_compatible_name, visit
 from pyiceberg.table import StaticTable, Table
@@ -22,7 +22,7 @@ from pyiceberg.transforms import VoidTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedField, StructType
 
-from lockstep import _iceberg, _releases, _storage, _urls
+from lockstep import _manifests, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Refused
 from lockstep._named import RowsOfFiles
@@ -116,7 +116,7 @@ class IcebergTarget:
             raise Refused(f"{self.name} has format version {table.format_version}, which pyiceberg cannot write")
         if "encryption.key-id" in table.properties:
             raise Refused(f"{self.name} is encrypted, and the workers' files would not be")
-        if mode == "replace-partitions" and any(one.partition_spec_id != table.spec().spec_id for one in self._manifests()):
+        if mode == "replace-partitions" and self._has_earlier_partitions():
             raise Refused(f"{self.name} has files that are partitioned in an earlier way: rewrite them with rewrite_data_files")
         partitions = []
         for field in self._partition_fields():
@@ -156,7 +156,7 @@ class IcebergTarget:
 
     def _replaced(self, added: Sequence[DataFile], mode: Mode) -> list[DataFile]:
         partitions = {file.partition for file in added}
-        return [] if mode == "append" else [one for one in self._live() if mode == "overwrite" or one.partition in partitions]
+        return [] if mode == "append" else [one for _, one in self._live() if mode == "overwrite" or one.partition in partitions]
 
     def _describe(self, files: Sequence[Written]) -> Iterator[DataFile]:
         table, spec, fields = self._table, self._table.spec(), self._partition_fields()
@@ -192,24 +192,23 @@ class IcebergTarget:
             described.spec_id = spec.spec_id
             yield described
 
-    def _manifests(self) -> list[ManifestFile]:
-        """Returns those that have live data files."""
-        snapshot = self._table.current_snapshot()
-        manifests = snapshot.manifests(self._table.io) if snapshot else []
-        return [
-            one
-            for one in manifests
-            if one.content == ManifestContent.DATA and (one.has_added_files() or one.has_existing_files())
-        ]
+    def _live(self) -> list[_manifests.Live]:
+        return _manifests.live(self._table, _manifests.current(self._table, ManifestContent.DATA))
 
-    def _live(self) -> list[DataFile]:
-        return [entry.data_file for one in self._manifests() for entry in one.fetch_manifest_entry(self._table.io)]
+    def _has_earlier_partitions(self) -> bool:
+        table, manifests = self._table, _manifests.current(self._table, ManifestContent.DATA)
+        return bool(_manifests.live(table, (one for one in manifests if one.partition_spec_id != table.spec().spec_id)))
 
     def files(self) -> list[str]:
-        return [_url(file.file_path) for file in self._live()]
+        return [_url(file.file_path) for _, file in self._live()]
 
     def has_deleted_rows(self, urls: Iterable[str]) -> bool:
-        return _iceberg.has_deleted_rows(self._table, self.name, set(urls))
+        table, wanted = self._table, set(urls)
+        deletes = _manifests.live(table, _manifests.current(table, ManifestContent.DELETES))
+        data = [one for one in self._live() if _url(one.file.file_path) in wanted] if deletes else []
+        return _manifests.meets_equality_deletes(table, data, deletes) or bool(
+            _manifests.deleted_positions(table, self.name, data, deletes)
+        )
 
     def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset:
         paths, filesystem = [_storage.split(url)[1] for url in urls], _storage.locate(self.root)[0]

@@ -5,6 +5,7 @@ elsewhere. This module declares what the files cannot show, and refuses a table 
 """
 
 import os
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from urllib.parse import quote
@@ -33,6 +34,8 @@ DECLARABLE_TYPES = PARTITION_TYPES | {
     pa.binary(): "binary",
     pa.timestamp("us", "UTC"): "timestamp",
 }
+# Those of internal/data/parquet/trust.go that usually store a partition column. Other writers' columns are read.
+SOUND_WRITERS = re.compile(r"parquet-cpp-arrow version (1[1-9]|[2-9]\d)\.|DuckDB version v|Polars.* version [2-9]\.")
 REWRITE = "rewrite the table's files, and try again"
 
 
@@ -147,8 +150,9 @@ def _check_constant(name: str, t: pa.DataType, values: Mapping[str, object]) -> 
         # INT96 is compared in nanoseconds, wrapped alike. In other units pyarrow misreads some: see _int96.
         if file.schema.column(leaf).physical_type == "INT96" and pa.types.is_timestamp(t):
             wanted = pc.multiply(wanted.cast(pa.int64()), 10 ** (DIGITS["ns"] - DIGITS[t.unit])).cast(pa.timestamp("ns"))
+        is_sound = t in PARTITION_TYPES and SOUND_WRITERS.match(file.metadata.created_by or "")
         for group in range(file.num_row_groups):
-            if t in PARTITION_TYPES and _shows_only(file.metadata.row_group(group).column(leaf).statistics, wanted[0]):
+            if is_sound and _shows_only(file.metadata.row_group(group).column(leaf).statistics, wanted[0]):
                 continue
             found = file.read_row_group(group, [name])[name].cast(wanted.type)
             if len(found) > 0 and _distinct(found) != _distinct(wanted):
