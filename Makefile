@@ -7,8 +7,7 @@ MODULES := . test
 GO_TEST := go test -count=1 -timeout 40m
 VENV := $(CURDIR)/build/python/bin
 
-.PHONY: build demo quick test test-python lint unit system clean
-.PHONY: heavy joins-then-servers packages test-store test-api joins simulations endtoend servers
+.PHONY: build demo quick test test-python install-python lint lint-go lint-python clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/lockstep ./cmd/lockstep
@@ -22,91 +21,38 @@ demo: build
 	bin/lockstep join $(DEMO_JOIN) --workers 32 --report $(DEMO)/run.json
 	bin/lockstep verify $(DEMO_JOIN)
 
-# One for every four cores.
-PROCESSES := $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
-
 # Go's tests without the race detector, a server, the few that take long, and most of the join's.
+# The repository's are never taken from Go's cache, which would miss a change of what they read outside their module.
 SLOW := AChangedHeaderOfTheSystem|WorkersWaitForAPlanThatTakesLonger|AThousandLargeFiles|AFifthRefused|APatientCaller
+FOUR_CORES := -test.cpu 4 -test.parallel 4
 
 quick:
-	$(MAKE) -j$(PROCESSES) quick-packages quick-api quick-others
-
-.PHONY: quick-packages quick-api quick-others
-quick-packages:
 	go test $$(go list ./... | grep -vE '^lockstep/(internal/location|join)$$') -skip '$(SLOW)' $(FOUR_CORES)
-
-quick-api:
 	go test -C test ./api -skip '$(SLOW)' $(FOUR_CORES)
-
-# Go's cache would miss a change of what the repository's tests read outside their module.
-quick-others:
 	go test -C test -count=1 ./repository
 	go test ./join -run '^TestTheOutputIsTheJoin$$' $(FOUR_CORES)
 
-# What fills the machine takes turns, and what mostly waits runs beside it: see journal/test-time.md.
-# The fault runs have the machine to themselves: a worker that lives for 9 s gets
-# nothing done if it shares 32 cores with 500 others.
-test: $(VENV)/pytest
-	$(MAKE) -j$(PROCESSES) lint heavy test-python test-store test-api simulations
-	$(FAULTS)
+# Everything that CI runs, on the cores that taskset allows. ONLY is a pattern of suites: see test/ci.
+test:
+	go run -C test ./ci '$(value ONLY)'
 
-heavy: packages
-	$(MAKE) endtoend joins-then-servers
+test-python:
+	go run -C test ./ci '^python$$'
 
-joins-then-servers: joins
-	$(MAKE) servers
+lint: lint-go lint-python
 
-unit: packages test-store test-api joins simulations
-
-system: endtoend servers
-	$(FAULTS)
-
-lint: $(LINTER)
+lint-go: $(LINTER)
 	for module in $(MODULES); do (cd $$module && $(LINTER) run ./...) || exit 1; done
 	GOOS=darwin GOARCH=arm64 go vet ./cmd/lockstep
 
-# The race detector's shadow memory causes many page faults, and on a virtual machine each
-# interrupts every core that the process runs on. With 32 cores, a test process stood still
-# for seconds. So each gets four, and the join's tests, which are many, get a process each.
-# With GORACE, a buffer of up to 64 MiB is forgotten without mapping its shadow anew.
-export GORACE := clear_shadow_mmap_threshold=67108864
-FOUR_CORES := -test.cpu 4 -test.parallel 4
-
-packages:
-	$(GO_TEST) -race $$(go list ./... | grep -vE '^lockstep/(internal/location|join|store)$$') $(FOUR_CORES)
-
-test-store:
-	$(GO_TEST) -race ./store $(FOUR_CORES)
-
-test-api:
-	cd test && $(GO_TEST) -race ./api $(FOUR_CORES)
-
-joins:
-	go test -race -c -o build/join.test ./join
-	cd join && ../build/join.test -test.list '^(Test|Fuzz|Example)' > ../build/join.tests
-	cd join && xargs -P $(PROCESSES) -I NAME ../build/join.test $(FOUR_CORES) -test.timeout 40m -test.run '^NAME$$' < ../build/join.tests
-	$(GO_TEST) ./join -run OfALargeJob
-
-# They have clocks of their own, so they can take whatever CPU is left. Those of a location would
-# take minutes under the race detector, and test/api takes the same code through it.
-simulations:
-	GOGC=1600 GOMEMLIMIT=2GiB nice $(GO_TEST) ./internal/location
-	GOGC=1600 GOMEMLIMIT=2GiB nice $(GO_TEST) ./internal/sim -seeds 10000
-
-# The tests that start real servers, labs and DuckDB are a module of their own.
-endtoend: $(VENV)/pytest
-	cd test && $(GO_TEST) ./endtoend
-
-servers: $(VENV)/pytest
-	cd test && $(GO_TEST) $$(go list ./... | grep -vE '^lockstep/test/(api|endtoend|faults)$$')
-
-# The Python package is tested as pip installs it. uv fetches the tests' libraries several times as fast.
-test-python: $(VENV)/pytest $(VENV)/versitygw
-	$(VENV)/pip install -q --force-reinstall --no-deps ./python
+lint-python: $(VENV)/pytest
 	cd python && $(VENV)/ruff check --no-cache . ../internal/data/julian && $(VENV)/ruff format --no-cache --check . ../internal/data/julian
 	cd python && $(VENV)/mypy --cache-dir $(VENV)/../mypy
-	cd python && PATH="$(VENV):$$PATH" pytest -q -p no:cacheprovider -n $$(($(PROCESSES) > 4 ? $(PROCESSES) : 4))
 
+install-python: $(VENV)/pytest $(VENV)/versitygw
+	$(VENV)/pip install -q --force-reinstall --no-deps ./python
+
+# uv fetches the tests' libraries several times as fast.
 $(VENV)/pytest: python/requirements-test.txt | $(VENV)/pip
 	$(VENV)/pip install -q uv
 	$(VENV)/uv pip install -q --python $(VENV)/python -r $<
@@ -115,8 +61,11 @@ $(VENV)/pytest: python/requirements-test.txt | $(VENV)/pip
 $(VENV)/pip:
 	python3 -m venv build/python
 
-$(VENV)/versitygw: test/tools/versitygw/go.mod | $(VENV)/pip
-	cd test/tools/versitygw && CGO_ENABLED=0 go build -o $@ github.com/versity/versitygw/cmd/versitygw
+$(VENV)/versitygw: bin/versitygw | $(VENV)/pip
+	cp $< $@
+
+bin/versitygw: test/tools/versitygw/go.mod
+	cd test/tools/versitygw && CGO_ENABLED=0 go build -o $(CURDIR)/$@ github.com/versity/versitygw/cmd/versitygw
 
 $(LINTER): tools/go.mod
 	cd tools && go build -o $@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
@@ -156,9 +105,7 @@ rivals:
 # Fault runs that are too long for CI: see docs/faults.md. FLAGS goes to test/faults/campaign.
 .PHONY: faults more-faults drawn campaign long-run review reuse
 CAMPAIGN = mkdir -p build && cd test && go run ./faults/campaign --commit "$$(git describe --always --dirty)"
-# How many fixed scenarios, of 8 workers each, may run side by side.
-AT_ONCE := 24
-FAULTS = cd test && $(GO_TEST) ./faults -at-once $(AT_ONCE)
+FAULTS = cd test && $(GO_TEST) ./faults
 
 faults: $(VENV)/pytest
 	cd test && $(GO_TEST) ./promises/...

@@ -1,6 +1,6 @@
 """Times a join into a directory, a Delta table and an Iceberg table, alternately, and checks each table's rows with DuckDB.
 
-build/python/bin/python bench/commits.py VARIANTS SAMPLES WORKERS [PARTITION COLUMN]    # after make test-python
+build/python/bin/python bench/commits.py VARIANTS SAMPLES WORKERS [PARTITION COLUMN]    # after make install-python
 """
 
 import contextlib

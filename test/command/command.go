@@ -22,8 +22,12 @@ import (
 // Timeout bounds one run of Run. It catches a hang, and is no goal for speed.
 const Timeout = 5 * time.Minute
 
-// Build compiles the binary, once in a process, and returns its path.
+// Build compiles the binary, once in a process, and returns its path. A caller that starts many test
+// processes builds it once for all, and names it in TESTED_BINARY.
 var Build = sync.OnceValues(func() (string, error) {
+	if binary := os.Getenv("TESTED_BINARY"); binary != "" {
+		return binary, nil
+	}
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the test module: %w", err)

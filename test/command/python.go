@@ -11,7 +11,7 @@ func Python(t testing.TB) string {
 	t.Helper()
 	python, _ := filepath.Abs("../../build/python/bin/python") // Stat says what is wrong.
 	if _, err := os.Stat(python); err != nil && os.Getenv("CI") == "" {
-		t.Skip("make system installs the Python that this needs")
+		t.Skip("make install-python installs the Python that this needs")
 	}
 	return python
 }

@@ -8,24 +8,23 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
 	"lockstep/test/command"
+	"lockstep/test/cores"
 	"lockstep/test/duck"
 	"lockstep/test/s3server"
 )
 
-// labs bounds the labs that run at once, to suit the machine.
-var labs = make(chan struct{}, max(1, runtime.NumCPU()/6))
+// labCores is how many cores a test's lab gets.
+const labCores = 4
 
-// parallel makes t run beside other tests once there is room for its lab.
+// parallel makes t run beside other tests once there are cores for its lab.
 func parallel(t *testing.T) {
 	t.Parallel()
-	labs <- struct{}{}
-	t.Cleanup(func() { <-labs })
+	t.Cleanup(cores.Take(labCores))
 }
 
 // A job is a join of local paths, which may be those of an S3 server's bucket.

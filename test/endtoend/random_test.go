@@ -44,7 +44,7 @@ func (j job) readBack(t *testing.T) {
 	t.Helper()
 	const python = "../../build/python/bin/python"
 	if _, err := os.Stat(python); err != nil && os.Getenv("CI") == "" {
-		t.Log("only DuckDB read the output: make system installs the other readers")
+		t.Log("only DuckDB read the output: make install-python installs the other readers")
 		return
 	}
 	if output, err := exec.CommandContext(t.Context(), python, "../interop/readers.py", j.out).CombinedOutput(); err != nil {

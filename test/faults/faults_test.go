@@ -11,7 +11,6 @@ import (
 	"maps"
 	"os"
 	"regexp"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/test/cores"
 	"lockstep/test/promises"
 	"lockstep/test/trial"
 )
@@ -38,8 +38,7 @@ var jobFlags = []string{"--workers", strconv.Itoa(workers), "--rounds", "5", "--
 var (
 	binary = flag.String("binary", "", "the lockstep to test (default: build it)")
 	// Off, since records take disk. Turn it on to study a run that passes. No gain measured; no journal entry.
-	keep   = flag.Bool("keep", false, "keep the records of runs that pass too")
-	atOnce = flag.Int("at-once", 1000, "the most scenarios that run side by side, slow ones included")
+	keep = flag.Bool("keep", false, "keep the records of runs that pass too")
 )
 
 // A scenario is one job. Without a script, its command must succeed.
@@ -50,7 +49,7 @@ type scenario struct {
 	script func(*harness)
 	// calm says that no worker may be replaced.
 	calm bool
-	// slow ones mostly wait, so they start first and take no slot.
+	// slow ones mostly wait, so they take fewer cores.
 	slow bool
 	// needsCores says that a lack of CPU would be one more fault, and one that the scenario does not allow for:
 	// its workers live for seconds, or no healthy rank may be late. Such ones run before all others.
@@ -110,28 +109,28 @@ func TestFaults(t *testing.T) {
 			s.play(t, name, data)
 		})
 	}
-	playAll(true, max(runtime.NumCPU()/(2*workers), 1), play) // two cores a worker
-	t.Parallel()                                              // The package's other tests have waited until now.
-	// These spend most of their time waiting for a timeout or a link.
-	playAll(false, min(max(2*runtime.NumCPU(), 6), 14), play)
+	playAll(play, func(s scenario) bool { return s.needsCores }, workers)
+	t.Parallel() // The package's other tests have waited until now.
+	// These spend most of their time waiting for a timeout or a link. The slow ones have a queue
+	// of their own, so that none of them starts last.
+	var queues sync.WaitGroup
+	queues.Go(func() { playAll(play, func(s scenario) bool { return !s.needsCores && s.slow }, 1) })
+	queues.Go(func() { playAll(play, func(s scenario) bool { return !s.needsCores && !s.slow }, 2) })
+	queues.Wait()
 }
 
-// playAll plays the scenarios that need cores, or the others, so many at a time beside the slow ones.
-func playAll(needsCores bool, atATime int, play func(name string, s scenario)) {
+// playAll plays the chosen scenarios, each once it has so many cores.
+func playAll(play func(name string, s scenario), chosen func(scenario) bool, coresEach int) {
 	all := allScenarios()
-	maps.DeleteFunc(all, func(_ string, s scenario) bool { return s.needsCores != needsCores })
-	slots, places := make(chan struct{}, atATime), make(chan struct{}, *atOnce)
 	var running sync.WaitGroup
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		running.Go(func() {
-			if !all[name].slow {
-				slots <- struct{}{}
-				defer func() { <-slots }()
-			}
-			places <- struct{}{}
-			defer func() { <-places }()
-			play(name, all[name])
-		})
+		if chosen(all[name]) {
+			release := cores.Take(coresEach)
+			running.Go(func() {
+				defer release()
+				play(name, all[name])
+			})
+		}
 	}
 	running.Wait()
 }

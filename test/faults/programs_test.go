@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"lockstep/test/command"
+	"lockstep/test/cores"
 	"lockstep/test/promises"
 	"lockstep/test/trial"
 )
@@ -114,8 +114,8 @@ func runAndJudge(t *testing.T, env, faults []string, program string, flags ...st
 
 const eventsFile = "events.jsonl"
 
-// programSlots bounds the jobs that run side by side. Go alone would allow one for each core, and each has about eight workers.
-var programSlots = make(chan struct{}, max(runtime.NumCPU()/4, 2))
+// programCores is for a job of about eight workers.
+const programCores = 4
 
 // builds has, by executable, a function that compiles it once.
 var builds sync.Map
@@ -156,8 +156,7 @@ func runAndJudgeIn(t *testing.T, dir string, env, faults []string, program strin
 	if filepath.Ext(program) != ".py" {
 		program = built(t, program)
 	}
-	programSlots <- struct{}{}
-	defer func() { <-programSlots }()
+	defer cores.Take(programCores)()
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	defer cancel()
 	args := append([]string{"run", program, "--out", out, "--faults", schedule, "--events", record}, flags...)

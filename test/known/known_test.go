@@ -9,12 +9,12 @@ package known
 
 import (
 	"flag"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"lockstep/test/command"
+	"lockstep/test/s3server"
 )
 
 var slow = flag.Bool("slow", false, "run the scripts in testdata/slow as well")
@@ -35,9 +35,9 @@ var byChance = map[string]bool{
 
 func TestKnownIssuesStillShow(t *testing.T) {
 	root, _ := filepath.Abs("../..") // The build says what is wrong.
-	server := filepath.Join(t.TempDir(), "versitygw")
-	if said, err := exec.Command("go", "build", "-C", "../tools/versitygw", "-o", server, "github.com/versity/versitygw/cmd/versitygw").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, said)
+	server, err := s3server.Program()
+	if err != nil {
+		t.Fatal(err)
 	}
 	here := filepath.Join(root, "test/known/testdata")
 	env := []string{"CASE_BINARY=" + command.Binary(t), "CASE_VERSITYGW=" + server, "PYTHONPATH=" + here + "/harness:" + root + "/python/src"}

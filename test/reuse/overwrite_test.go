@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/test/cores"
 	"lockstep/test/s3proxy"
 	"lockstep/test/trial"
 )
@@ -37,7 +38,7 @@ func TestOverwriteWithAFrozenCoordinator(t *testing.T) {
 				}
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
-					defer acquireSlot()()
+					defer cores.Take(coresOfAPair)()
 					old, next := sh.newJobAt(t, oldData, name+".old", name, true), sh.newJobAt(t, nextData, name+".next", name, true)
 					run(t, old, 0, "")
 					next.Overwrite()

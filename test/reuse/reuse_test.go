@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"time"
 
 	"lockstep/internal/proc"
+	"lockstep/test/cores"
 	"lockstep/test/promises"
 	"lockstep/test/s3proxy"
 	"lockstep/test/trial"
@@ -119,12 +119,8 @@ func nights(t *testing.T) (old, next *trial.Data) {
 	return old, next
 }
 
-var slots = make(chan struct{}, min(max(runtime.NumCPU()/2, 4), 12))
-
-func acquireSlot() (done func()) {
-	slots <- struct{}{}
-	return func() { <-slots }
-}
+// coresOfAPair is for two jobs, of which one is mostly paused.
+const coresOfAPair = 2
 
 func TestReuse(t *testing.T) {
 	t.Parallel()
@@ -144,7 +140,7 @@ func (sh jobRounds) playAll(t *testing.T, oldData, nextData *trial.Data) {
 					continue
 				}
 				running.Go(func() {
-					defer acquireSlot()()
+					defer cores.Take(coresOfAPair)()
 					t.Run(name, func(t *testing.T) {
 						location, onS3 := strings.ReplaceAll(name, "/", "."), step.event == ""
 						old, next := sh.newJobAt(t, oldData, location+".old", location, onS3), sh.newJobAt(t, nextData, location+".next", location, onS3)
