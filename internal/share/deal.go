@@ -38,6 +38,8 @@ type description struct {
 	CountsInt96 bool `cbor:",omitempty"`
 	// InMicros are the fields whose INT96 timestamps are counted in microseconds, and not in nanoseconds.
 	InMicros []int `cbor:",omitempty"`
+	// search is set in round 1.
+	search search
 	// Incomparable has, by field, the comparisons that a filter cannot make on the stored values.
 	Incomparable map[int]meaning.Refusals `cbor:",omitempty"`
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -14,11 +15,13 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/split"
 	"lockstep/internal/proto/control"
+	"lockstep/store"
 )
 
 // An INT96 timestamp has nanoseconds in any year. Arrow's have 64 bits, which hold either nanoseconds from 1677 to 2262 or
 // microseconds in any year. Every rank must use the same unit, and know it before its first row, but INT96 has no statistics.
 // So the ranks search their shares as round 1 begins and choose together, and each reader checks every value.
+// If a reader in round 1 meets a far date that the search has not reached, the round is done again with that known.
 
 // A unit is one in which timestamps are counted, or a set of them.
 type unit = byte
@@ -32,6 +35,24 @@ const (
 // as many values as one full turn for each would have, which is about 100 MB. A program may read only a little of a larger share
 // in each round, and must still have the time for that.
 const searchedSlices, searchedValues = 8, 1 << 20
+
+// A search is what the ranks found when they chose a table's units.
+type search struct {
+	// rows identifies this rank's share, down to the versions of its files.
+	rows string
+	// ruledOut has, by field, the units that would change a value.
+	ruledOut []unit
+}
+
+// A columnOfRows is a field of a [search]'s rows.
+type columnOfRows struct {
+	rows  string
+	field int
+}
+
+// withFarDates has the columnOfRows in which a reader has met a far date that the search had missed. It must outlast
+// the attempt, which [lockstep.Cached] does not. A worker that is replaced first meets the date again.
+var withFarDates sync.Map
 
 const julianDayOf1970, secondsInDay = 2_440_588, 24 * 60 * 60
 
@@ -97,7 +118,12 @@ func (d *description) chooseUnits(ctx context.Context, r *lockstep.Round, own ru
 	if q.Columns == nil {
 		return nil
 	}
-	ruledOut := make([]unit, len(schema.Fields))
+	ruledOut, identity := make([]unit, len(schema.Fields)), store.Hash(lockstep.Encode(own))
+	for field := range ruledOut {
+		if _, met := withFarDates.Load(columnOfRows{identity, field}); met {
+			ruledOut[field] = nanos
+		}
+	}
 	for queue, left := own.divide(searchedSlices), searchedSlices*searchedValues; len(queue) > 0 && left > 0; queue = queue[1:] {
 		var rows, values int
 		reader, err := d.open(q, queue[0].Pieces, int(r.Memory()))
@@ -121,6 +147,7 @@ func (d *description) chooseUnits(ctx context.Context, r *lockstep.Round, own ru
 		}
 		return either
 	})
+	d.search = search{identity, ruledOut}
 	for field, units := range ruledOut {
 		if units == nanos {
 			d.InMicros = append(d.InMicros, field)
@@ -166,17 +193,25 @@ func (r *Reader) FitInt96(b *columnar.Batch) error {
 	for _, i := range r.InMicros() {
 		units[i] = micros
 	}
+	var again error // The whole batch is looked at, since such a row often has a far date in several columns.
 	for i, stored := range r.int96s(b) {
 		t := Int96(stored)
 		if unfit(t)&units[i] != 0 {
+			name, found := r.Schema.Fields[i].Name, r.description.search
+			if r.inFirstRound && unfit(t)|found.ruledOut[r.fields[i]] == nanos {
+				withFarDates.Store(columnOfRows{found.rows, r.fields[i]}, true)
+				reason := fmt.Sprintf("column %q of %s has a far date, and must be read in microseconds", name, r.description.Name)
+				again = &control.Failure{Recovery: control.Redo, Reason: reason}
+				continue
+			}
 			chosen := map[unit]string{nanos: "nanoseconds, which reach from 1677 to 2262", micros: "microseconds, for its far dates"}[units[i]]
 			return lockstep.Fatal(fmt.Errorf("column %q of %s has the INT96 timestamp %s, but is read in %s: "+
 				"filter such rows out with where, or first rewrite the table in microseconds, as DuckDB's COPY does",
-				r.Schema.Fields[i].Name, r.description.Name, t.Format("2006-01-02 15:04:05.999999999"), chosen))
+				name, r.description.Name, t.Format("2006-01-02 15:04:05.999999999"), chosen))
 		}
 		midnight := t.Truncate(secondsInDay * time.Second)
 		binary.LittleEndian.PutUint64(stored, uint64(t.Sub(midnight)))
 		binary.LittleEndian.PutUint32(stored[8:], uint32(midnight.Unix()/secondsInDay+julianDayOf1970))
 	}
-	return nil
+	return again
 }

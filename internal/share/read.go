@@ -109,6 +109,8 @@ type Reader struct {
 	filter      *where.Filter
 	pieces      []scan.Piece
 	memory      int
+	// inFirstRound says that no saved round has seen the units of INT96 timestamps.
+	inFirstRound bool
 }
 
 // Open checks a query, and reads nothing of the table yet. It is no collective. An error that is no Mistake ends the step.
@@ -126,7 +128,11 @@ func Open(ctx context.Context, r *lockstep.Round, q Query) (*Reader, error) {
 	case q.Part < 0 || q.Part >= q.Parts || q.Parts > mostParts:
 		return nil, Mistake{fmt.Errorf("there is no part %d of %d: parts count from 0, and there can be %d", q.Part, q.Parts, mostParts)}
 	}
-	return h.tables[i].open(q, h.part(i, q), int(r.Memory()))
+	reader, err := h.tables[i].open(q, h.part(i, q), int(r.Memory()))
+	if err == nil {
+		reader.inFirstRound = r.Number() == 1
+	}
+	return reader, err
 }
 
 // open returns a reader of some rows of the table, for a process with so many bytes of memory.

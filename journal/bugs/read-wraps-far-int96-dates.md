@@ -26,6 +26,15 @@ passes INT96 through, so it now advises a filter, or DuckDB.
 
 **Tests.** `test_int96_is_read_in_a_unit_that_holds_it_and_the_same_at_every_rank`, `test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works`.
 
-**Test of what is left.** [read-fails-on-far-int96-beside-nanoseconds.py](../../test/known/testdata/read-fails-on-far-int96-beside-nanoseconds.py) is expected to fail.
+**A missed date in round 1 no longer fails the job.** Nothing is saved yet, so the reader asks for the round to be redone, and its worker remembers the column for the next search. Only jobs that failed before are changed.
+
+| Option | Why not |
+|---|---|
+| Microseconds whenever the search is cut short | A program that casts to integers would be right in a small trial, and silently 1,000 times off on the whole table |
+| Microseconds for all that Spark wrote | The same, for every existing program on a Spark table |
+| Search for a part of the lifetime | Every large Spark table would have its timestamps read twice, for a rare case |
+
+A date that only a later round meets still fails the job. To mend that, the coordinator would have to give up all saved rounds at a step's request, which it does only for lost objects.
+`test_far_int96_dates_that_the_search_has_missed_cost_round_1_and_not_the_job` and `test_a_far_int96_date_that_only_a_later_round_meets_fails_the_job` show both.
 
 **Why no type holds both.** Arrow's timestamps have 64 bits, and 9999-12-31 in nanoseconds needs 68. So such a column cannot be given as timestamps, here or in `dataset()`.

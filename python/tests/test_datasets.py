@@ -91,13 +91,22 @@ def test_a_result_s_dataset_does_not_cut_nanoseconds(keys):
     assert joined_as_int96(keys, fine=fine).dataset().to_table().sort_by("k")["fine"].combine_chunks() == fine
     beyond = [datetime.datetime(2262, 4, 11, 23, 47, 16, 854776)] * 3  # in the same millisecond
     assert joined_as_int96(keys, beyond=beyond).dataset().to_table()["beyond"].to_pylist() == beyond
-    with pytest.raises(lockstep.Error, match="'far' goes beyond .* 'fine' needs nanoseconds"):
-        joined_as_int96(keys, fine=fine, far=[datetime.datetime(9999, 12, 31)] * 3).dataset()
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.Error, reason="pyarrow has one unit for all INT96 columns")
-def test_gap_a_result_s_dataset_has_far_dates_beside_nanoseconds(keys):
-    joined_as_int96(keys, fine=pa.array([1, 2, 3], pa.timestamp("ns")), far=[datetime.datetime(9999, 12, 31)] * 3).dataset()
+def test_a_result_s_dataset_has_far_dates_beside_a_column_of_nanoseconds(keys):
+    columns = {"fine": pa.array([1, 2, 3], pa.timestamp("ns")), "far": [[datetime.datetime(9999, 12, day)] for day in (1, 2, 31)]}
+    dataset, wanted = joined_as_int96(keys, **columns).dataset(), pa.table({"k": [1, 2, 3], **columns})
+    again = lockstep.join(dataset, keys, on="k", out="again", workers=1, no_namespaces=True).dataset()
+    assert dataset.to_table().sort_by("k").equals(wanted) and again.to_table().sort_by("k").equals(wanted)
+
+
+def test_a_result_s_dataset_raises_if_one_column_has_far_dates_and_nanoseconds():
+    """A limit that docs/python.md states: Arrow's timestamps have 64 bits."""
+    os.mkdir("t")
+    for name, at in ("far", pa.array([datetime.datetime(9999, 12, 31)])), ("fine", pa.array([1], pa.timestamp("ns"))):
+        pq.write_table(pa.table({"at": at}), f"t/{name}.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
+    with pytest.raises(lockstep.Error, match="'at' goes beyond .* also needs nanoseconds"):
+        lockstep.sql("SELECT * FROM t", tables={"t": "t"}, out="out", workers=1, no_namespaces=True).dataset()
 
 
 BORN = datetime.datetime(1965, 3, 4, 5, 6, 7)
@@ -110,8 +119,8 @@ def test_a_result_s_dataset_tells_a_time_that_is_counted_backward_from_a_far_one
     assert joined_as_int96(keys, nanos, born=born).dataset().to_table().sort_by("k")["born"].combine_chunks() == born
     far = [datetime.datetime(2549, 1, 1, 1)] * 3
     assert joined_as_int96(keys, far=far).dataset().to_table()["far"].to_pylist() == far
-    with pytest.raises(lockstep.Error, match="'far' goes beyond .* 'born' needs nanoseconds"):
-        joined_as_int96(keys, nanos, born=born.take([1, 1, 1]), far=far).dataset()
+    both = joined_as_int96(keys, nanos, born=born.take([1, 1, 1]), far=far).dataset().to_table()
+    assert both["far"].to_pylist() == far and both["born"].combine_chunks() == born.take([1, 1, 1])
 
 
 @pytest.mark.parametrize("at", [BORN, BORN.replace(year=1)])

@@ -264,13 +264,37 @@ def test_a_far_int96_date_is_found_though_another_file_has_most_of_the_bytes(in_
     run("def step(r): assert r.read(r.args, 'at').read_all().schema[0].type.value_type.unit == 'us'", "t", workers=1)
 
 
-def test_the_search_for_far_int96_dates_does_not_grow_with_the_columns():
-    """The unit shows that the last row was not looked at."""
+def write_far_dates_beyond_the_search():
     near, far = (pa.scalar(datetime.datetime(year, 1, 1)) for year in (2020, 9999))
     times = pa.chunked_array([pa.repeat(near, 999_999), pa.repeat(far, 1)])
     options = {"use_deprecated_int96_timestamps": True, "store_schema": False, "row_group_size": 10_000}
     write("t/a.parquet", {f"t{i}": times for i in range(24)}, **options)
+
+
+def test_the_search_for_far_int96_dates_does_not_grow_with_the_columns():
+    """The unit shows that the last row was not looked at."""
+    write_far_dates_beyond_the_search()
     run("def step(r): assert r.read(r.args).schema[0].type.unit == 'ns'", "t", workers=1)
+
+
+def test_far_int96_dates_that_the_search_has_missed_cost_round_1_and_not_the_job():
+    write_far_dates_beyond_the_search()
+    program = """
+        import pyarrow.compute as pc
+        def step(r):
+            table = r.read(r.args, [f"t{i}" for i in range(8)]).read_all()
+            r.write({name: pa.array([pc.max(table[name])]) for name in table.column_names})
+            return r.number < 2
+    """
+    found = run(program, "t", workers=2).dataset().to_table()
+    assert [sorted(at.year for at in column.to_pylist()) for column in found.columns] == [[2020, 2020, 9999, 9999]] * 8
+
+
+def test_a_far_int96_date_that_only_a_later_round_meets_fails_the_job():
+    """A limit that docs/python.md states: the saved rounds have seen nanoseconds."""
+    write_far_dates_beyond_the_search()
+    with pytest.raises(lockstep.Failed, match=r'column "t0" .* 9999-01-01'):
+        run("def step(r): return r.number == 1 or r.read(r.args, 't0').read_all()[:0]", "t", workers=1)
 
 
 def test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works():

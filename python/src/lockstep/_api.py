@@ -58,7 +58,8 @@ class Result:
     def dataset(self) -> pyarrow.dataset.Dataset:
         """Returns a dataset of exactly the committed files. Partition columns come last, with their own types.
 
-        INT96 timestamps are read once, to choose a unit that holds them. Raises Error if none does.
+        INT96 timestamps are read once, to choose a unit that holds them. If two columns need different units, the dataset
+        holds its rows in memory. Raises Error if no unit holds one column.
         """
         from lockstep import _storage
 

@@ -25,7 +25,7 @@ from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedFie
 from lockstep import _manifests, _releases, _storage, _urls
 from lockstep._api import Mode
 from lockstep._errors import Refused
-from lockstep._named import RowsOfFiles
+from lockstep._rows import Rows
 from lockstep._target import Conflict, Partition, Shape
 from lockstep._written import Column, Written
 
@@ -220,21 +220,8 @@ class IcebergTarget:
         if schema == files.schema:
             return files
         columns = zip(files.to_table().columns, schema.types, strict=True)
-        rows = _Rows(pa.table([pa.chunked_array([part.view(t) for part in column.chunks], t) for column, t in columns], schema))
-        rows.urls = urls
-        return rows
-
-
-class _Rows(pyarrow.dataset.InMemoryDataset, RowsOfFiles):  # type: ignore[misc]
-    """A dataset of files cannot rename their columns. Like that, this can be the next job's input."""
-
-    def filter(self, expression: pyarrow.dataset.Expression) -> "_Rows":
-        rows: _Rows = super().filter(expression)
-        rows.urls = self.urls
-        return rows
-
-    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        return self.to_table().__arrow_c_stream__(requested_schema)
+        rows = pa.table([pa.chunked_array([part.view(t) for part in column.chunks], t) for column, t in columns], schema)
+        return Rows(rows, urls)  # A dataset of files cannot rename their columns.
 
 
 class _TriedOnce:

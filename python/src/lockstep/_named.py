@@ -17,12 +17,6 @@ MEANINGS = {"**/": "(?:.*/)?", "**": ".*", "*": "[^/]*", "?": "[^/]", "{": "(?:"
 MEANINGS_IN_BRACES = MEANINGS | {",": "|", "}": ")"}
 
 
-class RowsOfFiles:
-    """Rows in memory that stand for the files that they were read from."""
-
-    urls: Sequence[str]
-
-
 class Named:
     def __init__(self, names: Iterable[str]) -> None:
         given = [name for name in names if "/_lockstep/" not in name]  # That was in memory.

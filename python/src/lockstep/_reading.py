@@ -13,7 +13,8 @@ from typing import TYPE_CHECKING
 
 from lockstep import _tables
 from lockstep._errors import Failed, Refused
-from lockstep._named import Named, RowsOfFiles, canonical
+from lockstep._named import Named, canonical
+from lockstep._rows import Rows
 
 if TYPE_CHECKING:
     from lockstep._target import Target
@@ -34,7 +35,7 @@ class Reading:
         version, argument = self._target.version_read(table), list_it()
         if version is not None:
             self._versions |= {version, self._target.version_read(table)}  # Another thread may have moved it either way.
-        elif isinstance(table, RowsOfFiles):
+        elif isinstance(table, Rows):
             self._refuse_own_files(Named(table.urls))
         elif not _tables.has_a_log(table, argument):
             self._refuse_own_files(Named.by(argument))

@@ -4,27 +4,24 @@ import os
 import re
 import urllib.error
 import urllib.request
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from typing import TypeVar
 
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.parquet as pq
 
 from lockstep import _buckets, _credentials, _int96
-from lockstep._errors import Error, Refused, raise_if_outage, unreadable
+from lockstep._errors import Refused, raise_if_outage, unreadable
 
 T = TypeVar("T")
 
 REQUESTS_AT_ONCE = 64
 # Parquet has no timestamps in seconds, so that unit can mark Spark's INT96, which has neither unit nor zone.
 INT96 = pa.timestamp("s")
-# How many whole milliseconds on either side of 1970 a count of nanoseconds holds.
-NANOSECONDS_REACH = 2**63 // 1_000_000
 COMMENT = re.compile(r"[ \t][#;]")
 REGION_SECONDS = 3
 
@@ -176,59 +173,7 @@ def dataset(root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[
             partition_base_dir=path,
         )
 
-    return _in_exact_unit(with_unit)
-
-
-def _in_exact_unit(with_unit: Callable[[str], pyarrow.dataset.Dataset]) -> pyarrow.dataset.Dataset:
-    """Returns the dataset in the finest unit that holds all INT96 timestamps. pyarrow wraps or cuts them without a word.
-
-    They have no statistics, so they must be read. In milliseconds a far one never seems near, but a near one may seem far.
-    """
-    nanos, millis = with_unit("ns"), with_unit("ms")
-    names = [a.name for a, b in zip(nanos.schema, millis.schema, strict=True) if a.type != b.type]
-    if not names:
-        return nanos
-    columns = {name: pyarrow.dataset.field(name) for name in names}
-    reach = dict.fromkeys(names, 0)  # in milliseconds from 1970
-    for batch in millis.to_batches(columns=columns):
-        for name in names:
-            for ticks in _int96_ticks(batch[name], nanos.schema.field(name).type):
-                ends = pc.min_max(ticks).as_py()
-                reach[name] = max(reach[name], -(ends["min"] or 0), (ends["max"] or 0) + 1)
-    if max(reach.values()) <= NANOSECONDS_REACH:
-        return nanos
-
-    def misread_in(path: str) -> dict[str, str]:
-        with nanos.filesystem.open_input_file(path) as file:
-            return _int96.misread(file)
-
-    with ThreadPoolExecutor(pa.io_thread_count()) as pool:
-        misread = {unit: name for found in pool.map(misread_in, nanos.files) for unit, name in found.items()}
-    for unit in ("ns", "us"):
-        if unit not in misread:
-            return with_unit(unit)
-    raise Error(
-        f"column {misread['ns']!r} goes beyond the years 1677 to 2262, and column {misread['us']!r} needs nanoseconds or is "
-        "misread by pyarrow in microseconds: read result.files() with a coerce_int96_timestamp_unit for each, or with DuckDB"
-    )
-
-
-def _int96_ticks(values: pa.Array | pa.ChunkedArray, other: pa.DataType) -> Iterator[pa.Array | pa.ChunkedArray]:
-    """Yields the counts of each INT96 in a column. Those are its parts that differ from its type with another unit."""
-    if values.type == other:
-        return
-    if isinstance(other, pa.BaseExtensionType):
-        yield from _int96_ticks(values, other.storage_type)
-    elif isinstance(values.type, pa.BaseExtensionType):
-        yield from _int96_ticks(values.cast(values.type.storage_type), other)
-    elif pa.types.is_timestamp(other):
-        yield values.cast(pa.int64())
-    elif pa.types.is_struct(other):
-        for member, field in zip(values.flatten(), other, strict=True):
-            yield from _int96_ticks(member, field.type)
-    else:
-        entries = values.cast(pa.list_(values.type.field(0))) if pa.types.is_map(other) else values
-        yield from _int96_ticks(pc.list_flatten(entries), other.field(0).type)
+    return _int96.in_exact_units(with_unit, urls)
 
 
 def read_schemas(urls: Sequence[str]) -> list[pa.Schema]:
