@@ -3,7 +3,9 @@ package coordinator
 import (
 	"testing"
 
+	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
 )
 
 func (s harness) call(c Conn, first int, calls ...control.Call) {
@@ -58,4 +60,38 @@ func TestAReplacementMayExplainAMismatchAlsoOnceItIsLogged(t *testing.T) {
 	s.Actions, s.calls.mismatch = nil, "they differ"
 	s.Message(2, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{}})
 	s.expect("redo")
+}
+
+func (s harness) late(c Conn, attempt wire.Attempt) {
+	s.Actions = nil
+	s.Message(c, control.Up{Attempt: attempt, Failure: &control.Failure{Recovery: control.Late}})
+}
+
+func TestALateResultFailsTheJobWhileItsRoundIsSavedAndAfterwards(t *testing.T) {
+	for _, saved := range []bool{false, true} {
+		s := newHarness(t, 2)
+		first := s.log.Attempt
+		if s.finish(1, 2); saved {
+			s.save()
+		}
+		s.late(1, first)
+		s.expect("End")
+	}
+}
+
+func TestALateResultThatAReplayMayExplainCostsOnlyTheRound(t *testing.T) {
+	s := newHarness(t, 2)
+	s.finish(1)
+	s.Closed(1, true)
+	s.arrive(3, 0)
+	s.finish(2)
+	s.late(2, s.log.Attempt)
+	s.expect("")
+	s.Planned(&joblog.Plan{})
+	redo := s.Actions[0].(Append).Entry
+	s.expect("redo")
+	s.Appended(redo)
+	s.finish(2, 3)
+	s.late(2, s.log.Attempt)
+	s.expect("End")
 }

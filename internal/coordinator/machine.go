@@ -157,8 +157,10 @@ type Machine struct {
 	replanning string
 	// crashed says that the program has yet to be told of a crash.
 	crashed bool
-	// earlyRedo is a survivor's call for a redo, which came before the round was opened again.
-	earlyRedo *control.Failure
+	// deferredRedo is a call for a redo that came before the round was opened again, or while the next was planned.
+	deferredRedo *control.Failure
+	// ranOnce is the attempt that all ranks finished last, if each of its steps certainly ran only once.
+	ranOnce *wire.Attempt
 	// lateFailure came after the commit. It ends the job only if a rollback withdraws the commit.
 	lateFailure *control.Failure
 

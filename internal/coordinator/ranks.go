@@ -316,9 +316,9 @@ func (m *Machine) begin() {
 		m.loss.reason = "a rank lost its worker around a takeover"
 	}
 	switch {
-	case m.earlyRedo != nil:
+	case m.deferredRedo != nil:
 		m.sendRoster()
-		m.onRedo(m.earlyRedo)
+		m.onRedo(m.deferredRedo)
 	case m.lossCostsRound():
 		m.sendRoster()
 		m.redo(m.loss.reason, nil)

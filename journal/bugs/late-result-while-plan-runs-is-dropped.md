@@ -12,4 +12,10 @@ If a goroutine that had outlived its step wrote a file while `Plan` ran, its wor
 
 **Cost.** The protocol has one more recovery action, `dropped`.
 
-**Test.** `TestAGoroutinesFileWhileTheCommitIsPlannedFailsTheJob` in `test/api`.
+**In a round that serves** the first fix did nothing. There a worker cannot tell a goroutine's result from that of a handler which a replacement has called, and the coordinator ignored both for as long as `Plan` ran. It now remembers whether any step of the finished attempt can have run twice. If none can, the result fails the job, also just after the save. Otherwise the round is redone in place of being saved, and a goroutine that is late again then fails the job.
+
+A first version failed the job in both cases, which would have ended a sound job whose replacement replayed a call while `Plan` ran. A panic in the late call was tried too: the workers were replaced, and the job succeeded without the file.
+
+**What is left.** A result that comes after the commit, or while the save of a round that had a replacement is being written.
+
+**Tests.** `TestAGoroutinesFileWhileTheCommitIsPlannedFailsTheJob` in `test/api`, and `TestALateResultThatAReplayMayExplainCostsOnlyTheRound` in `internal/coordinator`.

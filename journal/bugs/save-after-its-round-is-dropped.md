@@ -8,7 +8,7 @@ A goroutine that a step had left running could save state that no later round go
 
 **Fix.** The worker keeps the failure, and reports it in place of its next checkpoint. A step that was cancelled or has failed is exempt, since its round is run again.
 
-**What it leaves.** Nothing is told if that worker finishes no further round, or if the save falls between the saving of a round that serves and the next round's start. A `Round` is valid only until its step returns.
+**What it leaves.** Nothing is told if that worker finishes no further round. A `Round` is valid only until its step returns.
 
 **Cost.** None.
 

@@ -130,23 +130,31 @@ func TestAReplacementsCallToAHandlerThatSavesCostsOnlyTheRound(t *testing.T) {
 }
 
 func TestAGoroutinesFileWhileTheCommitIsPlannedFailsTheJob(t *testing.T) {
-	var last atomic.Pointer[lockstep.Round]
-	program := calling(1, func(_ context.Context, r *lockstep.Round) error {
-		last.CompareAndSwap(nil, r)
-		return nil
-	})
-	program.Plan = func(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
-		if saved.Round == 1 {
-			_, _ = last.Load().Output(ctx, ".txt")
-			select {
-			case <-ctx.Done():
-			case <-time.After(20 * time.Second):
+	for name, serves := range map[string]bool{"plain round": false, "round that serves": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var last atomic.Pointer[lockstep.Round]
+			program := calling(1, func(_ context.Context, r *lockstep.Round) error {
+				if serves {
+					r.Serve(func(context.Context, lockstep.Rank, []byte) ([]byte, error) { return nil, nil })
+				}
+				last.CompareAndSwap(nil, r)
+				return nil
+			})
+			program.Plan = func(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+				if saved.Round == 1 {
+					_, _ = last.Load().Output(ctx, ".txt")
+					select {
+					case <-ctx.Done():
+					case <-time.After(20 * time.Second):
+					}
+				}
+				return &lockstep.Plan{Commit: saved.Round == 1}, nil
 			}
-		}
-		return &lockstep.Plan{Commit: saved.Round == 1}, nil
-	}
-	_, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait()
-	if err == nil || !strings.HasPrefix(err.Error(), "rank 0 wrote a file after its step had returned") {
-		t.Errorf("the job ended with %v", err)
+			_, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait()
+			if err == nil || !strings.HasPrefix(err.Error(), "rank 0 wrote a file after its step had returned") {
+				t.Errorf("the job ended with %v", err)
+			}
+		})
 	}
 }
