@@ -110,6 +110,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [planner-and-executor](planner-and-executor.md): two packages and one cost function, and what was tried for a shorter start.
 - [deletions](deletions.md): the mechanisms that the redesign replaced, and what going without each costs; a later search for dead and repeated code, which found 100 lines.
 - [filters](filters.md): literals are brought to the stored values, so a filter cannot fail on a row, and a rejected row is one with no key.
+- [trusted-statistics](trusted-statistics.md): a list of what each writer gets right, in place of a list of its mistakes, since every Polars before 2.1 has some.
 - [sql-parser](sql-parser.md): a small parser that refuses what it could misread, DuckDB's rules for names, and a bound tree checked by running it in DuckDB.
 - [sql-optimizer](sql-optimizer.md): a condition that may fail sends down a copy that cannot, joins are ordered greedily by a sample, and count(DISTINCT) is two groupings.
 - [broadcast](broadcast.md): bitmaps say no cheaply in a table that every rank holds, and a short key lies in one cell.

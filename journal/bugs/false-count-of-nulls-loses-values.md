@@ -1,6 +1,6 @@
 # A column's values became NULL if its statistics counted only NULLs and its type differed from the table's
 
-**How it showed.** An independent review read a file with such statistics as a part of a table that had wider integers. All its values came out as NULL, with no error. We know of no writer that counts so.
+**How it showed.** An independent review read a file with such statistics as a part of a table that had wider integers. All its values came out as NULL, with no error. We knew of no writer that counts so, but [several do](../trusted-statistics.md).
 
 **Cause.** Such a column was taken to be absent, and was not read. That was so for flat columns, and [the fix for nested members](null-member-changes-the-unit.md) extended it to those.
 

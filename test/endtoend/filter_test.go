@@ -112,16 +112,25 @@ func (d schemaGenerator) rewriteInSmallGroups(t *testing.T, path string) {
 	var rewritten bytes.Buffer
 	must(t, pqarrow.WriteTable(table, &rewritten, pick[int64](d, 40, 97), parquet.NewWriterProperties(parquet.WithDictionaryDefault(d.IntN(2) == 0)), pqarrow.DefaultWriterProps()))
 
-	data = rewritten.Bytes()
+	must(t, os.WriteFile(path, rewritten.Bytes(), 0o644))
+	changeFooter(t, path, func(footer *format.FileMetaData) {
+		footer.CreatedBy = "parquet-cpp-arrow version 27.0.0" // or no statistic would be used
+		for _, g := range footer.RowGroups {
+			for i := range g.Columns {
+				d.spoilStatistics(&g.Columns[i].MetaData)
+			}
+		}
+	})
+}
+
+func changeFooter(t *testing.T, path string, change func(*format.FileMetaData)) {
+	data, err := os.ReadFile(path)
+	must(t, err)
 	end := len(data) - 8
 	start := end - int(binary.LittleEndian.Uint32(data[end:]))
 	var footer format.FileMetaData
 	must(t, thrift.Unmarshal(new(thrift.CompactProtocol), bytes.Clone(data[start:end]), &footer))
-	for _, g := range footer.RowGroups {
-		for i := range g.Columns {
-			d.spoilStatistics(&g.Columns[i].MetaData)
-		}
-	}
+	change(&footer)
 	encoded, err := thrift.Marshal(new(thrift.CompactProtocol), &footer)
 	must(t, err)
 	data = binary.LittleEndian.AppendUint32(append(data[:start], encoded...), uint32(len(encoded)))

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go/format"
+
 	"github.com/apache/arrow-go/v18/arrow"
 
 	"lockstep/test/command"
@@ -108,6 +110,17 @@ func TestAPathThatAnyStatisticContradictsIsRefused(t *testing.T) {
 	}
 	c.put("right/v=01/b=true/f=0.1/z=0/t=2024-01-02 03%3A00%3A00/a.parquet", "i AS k, 1 AS v, true AS b, 0.1::FLOAT AS f, 0::DOUBLE AS z, TIMESTAMP '2024-01-02 03:00' AS t")
 	c.joins(c.at("right"), c.read("hive_partitioning = false", "right/**/*.parquet"))
+}
+
+// Polars 1 and DuckDB 1 give an enum the bounds of all its categories, whichever of them a file has.
+func TestAPathIsNotRefusedForStatisticsThatTheRowsDoNotBearOut(t *testing.T) {
+	c := newTableTrial(t, false)
+	c.put("v=b/a.parquet", "i AS k, 'b' AS v")
+	changeFooter(t, c.Left+"/v=b/a.parquet", func(footer *format.FileMetaData) {
+		s := &footer.RowGroups[0].Columns[1].MetaData.Statistics
+		s.Min, s.Max, s.MinValue, s.MaxValue = nil, nil, []byte("a"), []byte("c")
+	})
+	c.joins(c.at(""), c.read("hive_partitioning = false", "*/*"))
 }
 
 func TestPandasIsToldOfTheNullsThatOtherFilesBringAndOfEveryTime(t *testing.T) {

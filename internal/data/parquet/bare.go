@@ -80,7 +80,7 @@ func OpenBare(s store.Store, o store.Object, schema *columnar.Schema, index []by
 			expanded := in.Number()
 			c.slots = g.Rows + in.Number()
 			c.summary = ChunkSummary{Bytes: c.size(), Size: in.Number(), Encoded: expanded, least: math.MinInt64, greatest: math.MaxInt64}
-			c.statistics = statistics{nulls: f.Schema.Leaves[i].MaxDef > 0, values: true}
+			c.statistics = unknownStatistics(&f.Schema.Leaves[i])
 			chunks[i], g.Size, at = c, g.Size+c.summary.Size, c.to
 		}
 		g.End, g.Bytes, g.chunks = at, at-g.Offset, packChunks(chunks)
@@ -89,6 +89,6 @@ func OpenBare(s store.Store, o store.Object, schema *columnar.Schema, index []by
 	if in.Failed || at != o.Size {
 		return nil, f.explain(errors.New("its index does not suit its schema"))
 	}
-	f.setExtents(slices.Repeat([]extent{{valued: true, uncounted: true, least: math.MinInt64, most: math.MaxInt64}}, len(f.Schema.Leaves)))
+	f.setExtents(slices.Repeat([]extent{{claims: claims{valued: true}, uncounted: true, least: math.MinInt64, most: math.MaxInt64}}, len(f.Schema.Leaves)))
 	return f, nil
 }

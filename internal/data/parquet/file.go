@@ -238,13 +238,13 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 		return err
 	}
 	f.Metadata, f.Writer = series.metadataOf(&footer), series.text(footer.CreatedBy)
-	extents := make([]extent, len(f.Schema.Leaves))
+	extents, gate := newExtents(len(f.Schema.Leaves)), newGate(&footer)
 	f.FooterBytes, f.Footprint = length, int64(len(rest))
 	for i, encoded := range groups {
 		var group meta.RowGroup
 		err := encoded.Decode(&group)
 		if err == nil {
-			err = f.addGroup(&group, extents, span{int64(len(magic)), end - length}, footer.CreatedBy)
+			err = f.addGroup(&group, extents, span{int64(len(magic)), end - length}, gate)
 		}
 		if err != nil {
 			return fmt.Errorf("in row group %d, %w", i, err)
@@ -278,7 +278,7 @@ func mendRepetitions(schema []format.SchemaElement, footer []byte) error {
 	return nil
 }
 
-func (f *File) addGroup(rg *meta.RowGroup, extents []extent, body span, writer string) error {
+func (f *File) addGroup(rg *meta.RowGroup, extents []extent, body span, gate gate) error {
 	if rg.NumRows == 0 {
 		return nil
 	}
@@ -287,16 +287,18 @@ func (f *File) addGroup(rg *meta.RowGroup, extents []extent, body span, writer s
 	}
 	g, chunks := Group{First: f.Rows, Rows: rg.NumRows, Offset: body.to, End: f.object.Size}, make([]chunk, len(rg.Columns))
 	for i := range rg.Columns {
-		leaf := &f.Schema.Leaves[i]
+		leaf, m := &f.Schema.Leaves[i], &rg.Columns[i].MetaData
 		c, err := newChunk(&rg.Columns[i], leaf, g.Rows, body)
-		if leaf.MaxDef == 0 && rg.Columns[i].MetaData.Statistics.NullCount.V > 0 && isExact(writer) {
+		if leaf.MaxDef == 0 && m.Statistics.NullCount.V > 0 && isExact(f.Writer) {
 			err = errors.New("has NULLs, but the schema calls it required")
 		}
 		if err != nil {
 			return fmt.Errorf("column %q %w", leaf.Name(), err)
 		}
-		extents[i].add(&rg.Columns[i].MetaData, leaf)
-		c.summary, c.statistics = summarize(&rg.Columns[i].MetaData, leaf, g.Rows), newStatistics(&rg.Columns[i].MetaData, leaf, writer)
+		admitted, isConsistent := gate.admit(m, leaf)
+		c.summary, c.statistics = summarize(m, leaf, g.Rows), admitted
+		extents[i].add(admitted, isConsistent, leaf)
+		extents[i].note(&m.Statistics, m.NumValues)
 		f.Footprint += int64(unsafe.Sizeof(c)) + int64(len(c.statistics.least)+len(c.statistics.greatest))
 		g.Offset = min(g.Offset, c.from)
 		chunks[i], g.Bytes, g.Size = c, g.Bytes+c.size(), g.Size+c.summary.Size

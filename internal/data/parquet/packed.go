@@ -52,7 +52,7 @@ func packChunks(chunks []chunk) records {
 		c := &chunks[leaf]
 		s, ranged := c.statistics, c.rangedByBounds()
 		isOwnRange := c.summary != ranged
-		dst = mem.AppendNumbers(dst, bitsOf(s.nulls, s.values, isOwnRange)|int64(c.physical)<<chunkFlags,
+		dst = mem.AppendNumbers(dst, bitsOf(s.nulls, s.values, s.counted, isOwnRange)|int64(c.physical)<<chunkFlags,
 			c.from, c.size(), c.index.from, c.index.size(), int64(c.codec), c.slots, c.summary.Size, c.summary.Encoded, int64(len(s.least)), int64(len(s.greatest)))
 		if dst = append(append(dst, s.least...), s.greatest...); isOwnRange {
 			dst = mem.AppendNumbers(dst, c.summary.least, c.summary.greatest)
@@ -61,14 +61,14 @@ func packChunks(chunks []chunk) records {
 	})
 }
 
-const chunkFlags = 3
+const chunkFlags = 4
 
 // chunk returns that of a leaf. Its bounds must not be changed.
 func (g *Group) chunk(leaf int) (c chunk) {
 	in, s := g.chunks.at(leaf), &c.statistics
 	var isOwnRange bool
 	bits := in.Number()
-	setFlags(bits, &s.nulls, &s.values, &isOwnRange)
+	setFlags(bits, &s.nulls, &s.values, &s.counted, &isOwnRange)
 	c.physical, c.span, c.index = format.Type(bits>>chunkFlags), takeSpan(&in), takeSpan(&in)
 	c.codec, c.slots = format.CompressionCodec(in.Number()), in.Number()
 	c.summary = ChunkSummary{Bytes: c.size(), Size: in.Number(), Encoded: in.Number()}
@@ -99,7 +99,7 @@ func (f *File) firstBounds(leaf int) statistics {
 func (f *File) setExtents(extents []extent) {
 	blanks := []byte{byte(mem.Bit(f.Rows == 0))}
 	for i := range extents {
-		blanks = append(blanks, byte(bitsOf(extents[i].valued, extents[i].bounded)))
+		blanks = append(blanks, byte(mem.Bit(extents[i].valued)))
 	}
 	f.blanks = unique.Make(string(blanks))
 	f.extents = pack(len(extents), func(dst []byte, leaf int) []byte {
@@ -107,7 +107,7 @@ func (f *File) setExtents(extents []extent) {
 		least, most := integerBounds(first.least, first.greatest, f.Schema.Leaves[leaf].Physical)
 		asFirst := first.greatest != nil && e.low.value != nil && e.least == least && e.most == most &&
 			bytes.Equal(e.low.value, first.least) && bytes.Equal(e.high.value, first.greatest)
-		dst = mem.AppendNumbers(dst, bitsOf(asFirst, e.valued, e.nulls, e.bounded, e.low.exact, e.high.exact, e.varies, e.uncounted, e.nullValues))
+		dst = mem.AppendNumbers(dst, bitsOf(asFirst, e.valued, e.someValues, e.someNulls, e.nulls, e.low.exact, e.high.exact, e.varies, e.uncounted, e.inconsistent))
 		if asFirst {
 			return dst
 		}
@@ -123,7 +123,7 @@ func (f *File) setExtents(extents []extent) {
 func (f *File) extent(leaf int) (e extent) {
 	in := f.extents.at(leaf)
 	var asFirst bool
-	setFlags(in.Number(), &asFirst, &e.valued, &e.nulls, &e.bounded, &e.low.exact, &e.high.exact, &e.varies, &e.uncounted, &e.nullValues)
+	setFlags(in.Number(), &asFirst, &e.valued, &e.someValues, &e.someNulls, &e.nulls, &e.low.exact, &e.high.exact, &e.varies, &e.uncounted, &e.inconsistent)
 	if asFirst {
 		first := f.firstBounds(leaf)
 		e.low.value, e.high.value = first.least, first.greatest

@@ -17,7 +17,7 @@ func TestPackingLosesNothingOfAFooter(t *testing.T) {
 	bound := func() []byte { return bounds[r.IntN(len(bounds))] }
 	schema := columnar.Flat(columnar.Spec{Name: "a", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "b", Kind: columnar.String, Nullable: true}, columnar.Spec{Name: "c", Kind: columnar.Int, Width: 4})
 	for range 20_000 {
-		f, extents := &File{Schema: schema}, make([]extent, len(schema.Leaves))
+		f, extents := &File{Schema: schema}, newExtents(len(schema.Leaves))
 		for range r.IntN(3) {
 			chunks := make([]chunk, len(extents))
 			for i := range chunks {
@@ -28,10 +28,12 @@ func TestPackingLosesNothingOfAFooter(t *testing.T) {
 				if n := r.Int64N(4); n < 3 {
 					s.NullCount.Set(n)
 				}
-				extents[i].add(m, leaf)
+				admitted, isConsistent := gate{right: everything}.admit(m, leaf)
+				extents[i].add(admitted, isConsistent, leaf)
+				extents[i].note(s, m.NumValues)
 				chunks[i] = chunk{
 					span: span{7, 7 + m.TotalCompressedSize}, index: span{9, 9 + r.Int64N(999)}, codec: 6, slots: r.Int64(), physical: m.Type,
-					expanded: cmp.Or(m.TotalUncompressedSize, math.MaxInt64), summary: summarize(m, leaf, 2), statistics: newStatistics(m, leaf, ""),
+					expanded: cmp.Or(m.TotalUncompressedSize, math.MaxInt64), summary: summarize(m, leaf, 2), statistics: admitted,
 				}
 			}
 			f.Groups = append(f.Groups, Group{chunks: packChunks(chunks)})

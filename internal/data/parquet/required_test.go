@@ -10,7 +10,6 @@ import (
 
 	"lockstep/internal/data/columnar"
 	ct "lockstep/internal/data/columnar/columnartest"
-	"lockstep/internal/data/columnar/safethrift"
 	"lockstep/internal/data/parquet/internal/rle"
 )
 
@@ -22,12 +21,10 @@ func readAsRequired(t *testing.T, spec columnar.Spec, value func(c *columnar.Col
 		value(&b.Columns[0], i)
 	}
 	data := write(t, columnar.Flat(spec), WriteOptions{Basic: true}, b)
-	m := footer(t, data)
-	m.Schema[1].RepetitionType.V = format.Required
-	m.RowGroups[0].Columns[0].MetaData.SizeStatistics.DefinitionLevelHistogram = histogram
-	end := len(data) - 8 - int(binary.LittleEndian.Uint32(data[len(data)-8:]))
-	data = safethrift.Append(data[:end], m)
-	f, err := (&memoryStore{data: append(binary.LittleEndian.AppendUint32(data, uint32(len(data)-end)), "PAR1"...)}).open()
+	f, err := (&memoryStore{data: withFooter(t, data, func(m *format.FileMetaData) {
+		m.Schema[1].RepetitionType.V = format.Required
+		m.RowGroups[0].Columns[0].MetaData.SizeStatistics.DefinitionLevelHistogram = histogram
+	})}).open()
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,6 @@
 package parquet
 
-import (
-	"strings"
-
-	"github.com/parquet-go/parquet-go/format"
-
-	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/parquet/internal/meta"
-)
+import "lockstep/internal/data/columnar"
 
 // Bounds is what is certain of one field in one row group.
 type Bounds struct {
@@ -16,39 +9,6 @@ type Bounds struct {
 	// No value lies outside Least and Greatest, unless those are nil, or NaNs is set and it is one.
 	Least, Greatest []byte
 	NaNs            bool
-}
-
-// statistics are those of a chunk that can be trusted.
-type statistics struct {
-	nulls, values   bool
-	least, greatest []byte // nil unless both are known
-}
-
-// Longer bounds would take too much memory in a table of many row groups.
-const longestKeptBound = 256
-
-func newStatistics(m *meta.ColumnMetaData, leaf *columnar.Leaf, writer string) statistics {
-	nulls, counted := m.Statistics.NullCount.Get()
-	s := statistics{nulls: leaf.MaxDef > 0 && (!counted || nulls != 0), values: leaf.MaxDef == 0 || nulls != m.NumValues}
-	least, greatest := m.Statistics.MinValue, m.Statistics.MaxValue
-	isBytes := m.Type == format.ByteArray || m.Type == format.FixedLenByteArray
-	// The older fields were ordered as signed numbers, whatever the type.
-	if least == nil && greatest == nil && !isBytes && leaf.Kind != columnar.Uint {
-		least, greatest = m.Statistics.Min, m.Statistics.Max
-	}
-	switch {
-	case leaf.Kind == columnar.Other, least == nil, len(greatest) == 0, max(len(least), len(greatest)) > longestKeptBound:
-	case leaf.Width > 0 && (len(least) != leaf.Width || len(greatest) != leaf.Width):
-	case leaf.Kind == columnar.Decimal && isBytes && (leaf.Width == 0 || strings.HasPrefix(writer, "parquet-cpp version")):
-		// The first may have been cut short, and Arrow ordered the second wrongly before version 4.
-	case m.DictionaryPageOffset > 0 && strings.HasPrefix(writer, "fastparquet"):
-		// It is a categorical, whose bounds are in the order of its categories.
-	case leaf.Unit > 0 && leaf.MaxDef == 0 && strings.HasPrefix(writer, "fastparquet"):
-		// pandas' NaT is then stored as the least integer, and is left out of the bounds.
-	default:
-		s.least, s.greatest = least, greatest
-	}
-	return s
 }
 
 // Bounds returns those of a field in each row group, as values of the table's type.
@@ -61,6 +21,9 @@ func (v *View) Bounds(field int) []Bounds {
 		return all
 	}
 	converter := v.conversion.Converter([]int{field}, false)
+	if len(converter.Leaves) > 0 && v.File.extent(converter.Leaves[0]).inconsistent {
+		return all
+	}
 	b := &columnar.Batch{Columns: []columnar.Column{{Leaf: &v.Schema.Leaves[f.First]}}}
 	for i, g := range v.File.Groups {
 		// The two bounds are converted as rows would be.

@@ -1,43 +1,76 @@
 package table
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
 	"math/big"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 )
 
-// contradicts reports whether a file's statistics show another value in the column.
+// firstContradicted returns the first file whose path contradicts what it stores in a partition column, or -1.
+func firstContradicted(ctx context.Context, column PartitionValue, files []File, footers []*parquet.File) (int, error) {
+	const readsAtOnce = 32
+	var found atomic.Bool
+	contradicted := make([]bool, len(files))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readsAtOnce)
+	for i := 0; i < len(files) && !found.Load(); i++ {
+		if at := slices.IndexFunc(files[i].Partition, column.sameColumn); at >= 0 {
+			reads.Go(func() (err error) {
+				contradicted[i], err = files[i].Partition[at].contradicts(ctx, footers[i])
+				found.CompareAndSwap(false, contradicted[i] || err != nil)
+				return err
+			})
+		}
+	}
+	err := reads.Wait()
+	return slices.Index(contradicted, true), err
+}
+
+// contradicts reports whether a file has another value in the column. Its statistics only raise the suspicion,
+// since they may be false, or wider than the values, as some writers' are for an enum. The column is then read.
+func (p PartitionValue) contradicts(ctx context.Context, footer *parquet.File) (bool, error) {
+	field := footer.Schema.Find(p.Name)
+	if footer.Schema.Fields[field].Nested || !p.differsFrom(footer, field, footer.Claims(field)) {
+		return false, nil
+	}
+	measured, err := footer.Measure(ctx, field)
+	return p.differsFrom(footer, field, measured), err
+}
+
+// differsFrom reports whether some claims show another value in a field.
 // If the file may be Iceberg's, so may its path be, with + for a space and null for NULL.
-func (p PartitionValue) contradicts(footer *parquet.File) bool {
-	icebergs := p
+func (p PartitionValue) differsFrom(footer *parquet.File, field int, claims parquet.Claims) bool {
+	icebergs, leaf := p, &footer.Schema.Leaves[footer.Schema.Fields[field].First]
 	if icebergs.Value = strings.ReplaceAll(p.Value, "+", " "); p.Value == "null" {
 		icebergs.Value = nullPartition
 	}
-	return p.differsFrom(footer) && (!hasFieldIDs(footer) || icebergs.differsFrom(footer))
+	return p.differsAsSpelled(leaf, claims) && (!hasFieldIDs(footer) || icebergs.differsAsSpelled(leaf, claims))
 }
 
-// differsFrom is contradicts for Hive's spelling. If that is not understood, the statistics must show two values.
-func (p PartitionValue) differsFrom(footer *parquet.File) bool {
-	field := footer.Schema.Find(p.Name)
-	leaf := &footer.Schema.Leaves[footer.Schema.Fields[field].First]
-	if !isKnown(&p) && footer.AllNull(field) || footer.Schema.Fields[field].Nested {
+// differsAsSpelled is differsFrom for Hive's spelling. If that is not understood, the claims must show two values.
+func (p PartitionValue) differsAsSpelled(leaf *columnar.Leaf, claims parquet.Claims) bool {
+	if !isKnown(&p) && claims.AllNull() {
 		return false
 	}
 	values := p.readings(leaf)
 	if len(values) == 0 {
-		return footer.Varies(field)
+		return claims.Varies()
 	}
-	return !slices.ContainsFunc(values, func(value []byte) bool { return footer.MayBeConstant(field, value) })
+	return !slices.ContainsFunc(values, claims.MayBeConstant)
 }
 
-// readings returns the values of a leaf that p may stand for, as parquet.File.MayBeConstant takes them.
+// readings returns the values of a leaf that p may stand for, as parquet.Claims.MayBeConstant takes them.
 func (p PartitionValue) readings(leaf *columnar.Leaf) [][]byte {
 	text := unescape(p.Value)
 	value, ok := p.encode(leaf.Kind)

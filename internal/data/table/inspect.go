@@ -93,7 +93,7 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 	if l.Source.Declared() != "" {
 		err = t.fitFiles(files, footers)
 	} else {
-		err = t.uniteFiles(files, footers, l.declared)
+		err = t.uniteFiles(ctx, files, footers, l.declared)
 	}
 	if err != nil {
 		return nil, err
@@ -113,8 +113,11 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 }
 
 // uniteFiles gives t the columns of its files and their paths.
-func (t *Table) uniteFiles(files []File, footers []*parquet.File, declared declaration) error {
-	contradicted := leaveStoredPartitions(files, footers)
+func (t *Table) uniteFiles(ctx context.Context, files []File, footers []*parquet.File, declared declaration) error {
+	contradicted, err := leaveStoredPartitions(ctx, files, footers)
+	if err != nil {
+		return err
+	}
 	maps.Copy(contradicted, declared.unreadable)
 	partitions, guessed, err := partitionColumns(files, footers, declared)
 	if err != nil {

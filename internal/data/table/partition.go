@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"net/url"
@@ -108,21 +109,25 @@ func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
 // leaveStoredPartitions takes from the files the partition values of columns that
 // all of them store as well, as Polars has them do. The files know such a
 // column's type, and a path does not. It returns, by name, why a column has no one meaning.
-func leaveStoredPartitions(files []File, footers []*parquet.File) map[string]error {
+func leaveStoredPartitions(ctx context.Context, files []File, footers []*parquet.File) (map[string]error, error) {
 	conflicts := leaveTablesDirectories(files, footers)
 	for _, first := range files[0].Partition {
 		if slices.ContainsFunc(footers, func(f *parquet.File) bool { return f.Schema.Find(first.Name) < 0 }) {
 			continue
 		}
+		at, err := firstContradicted(ctx, first, files, footers)
+		if err != nil {
+			return nil, err
+		}
+		if at >= 0 && conflicts[first.Name] == nil {
+			conflicts[first.Name] = fmt.Errorf("the partition value of %s is not what its column %q holds: "+
+				"correct one, or list the files in an @FILE that declares the columns, which reads what they hold", files[at].URL, first.Name)
+		}
 		for i, f := range files {
-			if at := slices.IndexFunc(f.Partition, first.sameColumn); at >= 0 && conflicts[first.Name] == nil && f.Partition[at].contradicts(footers[i]) {
-				conflicts[first.Name] = fmt.Errorf("the partition value of %s is not what its column %q holds: "+
-					"correct one, or list the files in an @FILE that declares the columns, which reads what they hold", f.URL, first.Name)
-			}
 			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), first.sameColumn)
 		}
 	}
-	return conflicts
+	return conflicts, nil
 }
 
 // leaveTablesDirectories is for the directories in which a job puts the partitions of a Delta or an Iceberg table. They are no

@@ -88,7 +88,7 @@ func (s *scanner) emptyFields() []bool {
 	isEmpty := slices.Repeat([]bool{true}, len(s.fields))
 	for _, g := range s.Groups {
 		for i := 0; i < min(len(g.Columns), len(s.leaves)) && g.Rows > 0; i++ {
-			if c, l := g.Columns[i].Chunk, s.leaves[i]; l.isNested || len(l.nullDepths) == 0 || c.Statistics.Nulls.V != c.Slots {
+			if c, l := g.Columns[i].Chunk, s.leaves[i]; l.isNested || len(l.nullDepths) == 0 || !c.claimsOnlyNulls() {
 				isEmpty[l.field] = false
 			}
 		}
@@ -105,8 +105,7 @@ func (s *scanner) markEmpty(n node, first int) node {
 			if g.Rows == 0 || first >= len(g.Columns) {
 				return false
 			}
-			c := g.Columns[first].Chunk
-			return c.Statistics.Nulls.V != c.Slots || c.Statistics.Min != nil || c.Statistics.OldMin != nil
+			return !g.Columns[first].Chunk.claimsOnlyNulls()
 		})
 		first += child.leafCount()
 	}

@@ -28,6 +28,39 @@ type statistics struct {
 	IsMinExact bool `thrift:"8,optional"`
 }
 
+// claimsOnlyNulls is false for a chunk that has bounds, since some writers count too many NULLs.
+func (c chunk) claimsOnlyNulls() bool {
+	return c.Statistics.Nulls.V == c.Slots && c.Statistics.Min == nil && c.Statistics.OldMin == nil
+}
+
+// contradicted returns the partition values for which the file's statistics show other values, if its pages bear those statistics out.
+func (s *scanner) contradicted(partition []partitionValue) (found []partitionValue, _ error) {
+	for _, p := range partition {
+		if s.mayHoldOnly(p) {
+			continue
+		}
+		field, areExact := findColumn(s.fields, p.Name), true
+		at := slices.IndexFunc(s.leaves, func(l leaf) bool { return l.field == field })
+		err := s.rowGroups(0, s.object.Size, func(g rowGroup) error {
+			sums, err := s.zeroed(1, g)
+			if err != nil {
+				return err
+			}
+			a := newAudit(g.Columns[at].Chunk.Statistics, s.leaves[at].valueType)
+			err = s.readChunk(g, at, []accumulator{{sums: sums[0], hash: contents(0), audit: a}})
+			areExact = areExact && a.verdict() == nil && !slices.ContainsFunc(a.bounds, func(b bound) bool { return !b.has(0) })
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if areExact {
+			found = append(found, p)
+		}
+	}
+	return found, nil
+}
+
 // mayHoldOnly reports whether the file's statistics leave it open that a column has its partition's value in
 // every row. If its spelling is not understood, any one value will do.
 func (s *scanner) mayHoldOnly(p partitionValue) bool {

@@ -167,7 +167,7 @@ type description struct {
 	// By field: whether it is said to have only NULLs. That decides its type alone,
 	// and it is read all the same.
 	isEmpty []bool
-	// contradicted are the partition values for which the statistics show other values in a column of the same name.
+	// contradicted are the partition values for which a column of the same name has other values.
 	contradicted []partitionValue
 	footerBytes  int64
 	tailHash     uint64
@@ -183,7 +183,11 @@ func (s *stores) describe(ctx context.Context, sc *scanner, f inputFile) (*descr
 	}
 	var d *description
 	err = sc.withFile(ctx, opened, f.Object, func() error {
-		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields(), slices.DeleteFunc(slices.Clone(f.Partition), sc.mayHoldOnly), sc.footerBytes, sc.tailHash, sc.signs(), sc.recordedPartitions()}
+		contradicted, err := sc.contradicted(f.Partition)
+		if err != nil {
+			return err
+		}
+		d = &description{f.url, sc.annotatedFields(), sc.Rows, sc.emptyFields(), contradicted, sc.footerBytes, sc.tailHash, sc.signs(), sc.recordedPartitions()}
 		first := 0
 		for i, field := range d.fields {
 			d.fields[i], first = sc.markEmpty(field, first), first+field.leafCount()

@@ -14,6 +14,8 @@ type Footer struct {
 	RowGroups thrift.Slice[RowGroup]             `thrift:"4,required"`
 	Metadata  thrift.Slice[KeyValue]             `thrift:"5,optional"`
 	CreatedBy string                             `thrift:"6,optional"`
+	// ColumnOrders has an entry for each leaf, or none.
+	ColumnOrders thrift.Slice[struct{}] `thrift:"7,optional"`
 }
 
 // BooleanRepetitions is a footer as fastparquet writes it with has_nulls="infer": a column's
@@ -50,15 +52,16 @@ type ColumnChunk struct {
 
 // ColumnMetaData is a part of format.ColumnMetaData.
 type ColumnMetaData struct {
-	Type                  format.Type             `thrift:"1,required"`
-	Codec                 format.CompressionCodec `thrift:"4,required"`
-	NumValues             int64                   `thrift:"5,required"`
-	TotalUncompressedSize int64                   `thrift:"6,required"`
-	TotalCompressedSize   int64                   `thrift:"7,required"`
-	DataPageOffset        int64                   `thrift:"9,required"`
-	DictionaryPageOffset  int64                   `thrift:"11,optional"`
-	Statistics            Statistics              `thrift:"12,optional"`
-	SizeStatistics        format.SizeStatistics   `thrift:"16,optional"`
+	Type                  format.Type                   `thrift:"1,required"`
+	Encodings             thrift.Slice[format.Encoding] `thrift:"2,optional"`
+	Codec                 format.CompressionCodec       `thrift:"4,required"`
+	NumValues             int64                         `thrift:"5,required"`
+	TotalUncompressedSize int64                         `thrift:"6,required"`
+	TotalCompressedSize   int64                         `thrift:"7,required"`
+	DataPageOffset        int64                         `thrift:"9,required"`
+	DictionaryPageOffset  int64                         `thrift:"11,optional"`
+	Statistics            Statistics                    `thrift:"12,optional"`
+	SizeStatistics        format.SizeStatistics         `thrift:"16,optional"`
 }
 
 // Statistics is a part of format.Statistics, in which a count that is absent is not zero.
