@@ -6,12 +6,12 @@ A file under `ts=2024-06-01` that stored `ts` as 2020 gave 2020, where DuckDB gi
 
 **Cause.** Since a path need not have a zone, timestamps were not compared at all. Nor were times, decimals, unsigned integers, or booleans spelled `True`.
 
-**Fix.** A path's text gives the values that it can mean, and the statistics must allow one of them. That is one value, unless the column has instants and the text has no zone. Then it is one for each quarter of an hour from -12 to +14 hours. `verify` compares timestamps too.
+**First fix.** A path's text gave the values that it can mean, and the statistics had to allow one of them. For an instant and a text with no zone, that was one for each quarter of an hour from -12 to +14 hours,
+so as not to refuse a sound table whose writer spelled local time. A file that was three hours off its path still gave the stored value, and we called that impossible to fix.
 
-**What else was weighed.** Taking a path with no zone as UTC would refuse a sound table whose writer spelled local time.
+**Fix.** A path with no zone is in UTC, and a contradiction is refused. `verify` does the same. We had never looked for the writer that we feared: DuckDB, Polars and pyarrow all put the zone in their paths.
+On such a file Spark, DuckDB and Polars give the path's value, and pyarrow raises, so we alone gave the stored one.
 
-**Cost.** None to speak of.
+**Cost.** A table whose paths spell local time with no zone is refused if the job reads that column. An `@FILE` that declares the columns reads it.
 
 **Test.** `TestAStoredPartitionValueMustBeOneThatItsPathCanMean`.
-
-**Test of what is left.** [instant-some-hours-off-its-path.py](../../test/known/testdata/instant-some-hours-off-its-path.py) is expected to fail. No fix is possible for it: its file and its path are those that a right writer makes three hours west of UTC, and the stored instant is then the true one.

@@ -100,27 +100,24 @@ func (p PartitionValue) readings(leaf *columnar.Leaf) [][]byte {
 	return [][]byte{value}
 }
 
-// timeReadings returns one value, unless the leaf has instants and the text has no zone. Then it has one for each zone.
-// A zone's offset once had seconds, which a path leaves out. Such a time has a value for each second that was possible.
+// timeReadings returns the values that a path's time can mean. One that has no zone is in UTC. There is one value,
+// unless the zone's offset had seconds then, which a path leaves out. Such a time has a value for each second that was possible.
 func timeReadings(text string, leaf *columnar.Leaf) (values [][]byte) {
 	if leaf.Kind == columnar.Time {
 		text = "1970-01-01 " + text
 	}
 	at, hasZone, ok := parseTime(text)
-	var west, east time.Duration
-	step := 15 * time.Minute
+	if hasZone && leaf.Kind == columnar.Time {
+		return nil // Writers differ on what they store for it.
+	}
 	_, offset := at.Zone()
 	hadSeconds := at.Year() < 1970 || at.Year() <= 1972 && offset%3600 != 0 // Liberia's was the last.
-	switch anyZone := leaf.UTC && !hasZone && leaf.Kind == columnar.Timestamp; {
-	case hasZone && leaf.Kind == columnar.Time:
-		return nil // Writers differ on what they store for it.
-	case anyZone:
-		west, east = -12*time.Hour, 14*time.Hour
-	case hasZone && hadSeconds:
-		west, east, step = -59*time.Second, 59*time.Second, time.Second
+	var leeway time.Duration
+	if hasZone && hadSeconds {
+		leeway = 59 * time.Second
 	}
-	for zone := west; ok && zone <= east; zone += step {
-		ticks := at.Add(-zone).Unix()*(int64(time.Second)/leaf.Unit) + int64(at.Nanosecond())/leaf.Unit
+	for off := -leeway; ok && off <= leeway; off += time.Second {
+		ticks := at.Add(off).Unix()*(int64(time.Second)/leaf.Unit) + int64(at.Nanosecond())/leaf.Unit
 		values = append(values, binary.LittleEndian.AppendUint64(nil, uint64(ticks)))
 	}
 	return values

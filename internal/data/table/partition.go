@@ -120,8 +120,12 @@ func leaveStoredPartitions(ctx context.Context, files []File, footers []*parquet
 			return nil, err
 		}
 		if at >= 0 && conflicts[first.Name] == nil {
-			conflicts[first.Name] = fmt.Errorf("the partition value of %s is not what its column %q holds: "+
-				"correct one, or list the files in an @FILE that declares the columns, which reads what they hold", files[at].URL, first.Name)
+			zone := ""
+			if s := footers[at].Schema; s.Leaves[s.Fields[s.Find(first.Name)].First].UTC {
+				zone = " (a time with no zone is read as UTC)"
+			}
+			conflicts[first.Name] = fmt.Errorf("the partition value of %s is not what its column %q holds%s: "+
+				"correct one, or list the files in an @FILE that declares the columns, which reads what they hold", files[at].URL, first.Name, zone)
 		}
 		for i, f := range files {
 			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), first.sameColumn)

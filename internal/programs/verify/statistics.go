@@ -115,7 +115,7 @@ func (s *scanner) mayHoldOnly(p partitionValue) bool {
 
 var spelledTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:[ T](\d\d)(:\d\d)?(:[\d.]+)?)?(Z| UTC|([-+]\d\d):?(\d\d)?)?$`)
 
-// isOtherTime reports whether a bound cannot be the time in a path. One with no zone may be an instant's in any.
+// isOtherTime reports whether a bound cannot be the time in a path. One with no zone is in UTC.
 func isOtherTime(text string, bound []byte, t valueType) bool {
 	m := spelledTime.FindStringSubmatch(text)
 	if m == nil || len(bound) != 8 {
@@ -125,11 +125,10 @@ func isOtherTime(text string, bound []byte, t valueType) bool {
 	ticks, inSecond := int64(binary.LittleEndian.Uint64(bound)), int64(math.Pow10(t.Scale))
 	tick := time.Second / time.Duration(inSecond)
 	ahead := spelled.Truncate(tick).Sub(time.Unix(ticks/inSecond, ticks%inSecond*int64(tick)))
-	isZone := t.IsUTC && m[5] == "" && ahead%(15*time.Minute) == 0 && -12*time.Hour <= ahead && ahead <= 14*time.Hour
 	// A path leaves out the seconds that a zone's offset once had.
 	_, offset := spelled.Zone()
 	isRounded := m[5] != "" && (spelled.Year() < 1970 || spelled.Year() <= 1972 && offset%3600 != 0) && ahead%time.Second == 0 && ahead.Abs() < time.Minute
-	return err == nil && ahead != 0 && !isZone && !isRounded
+	return err == nil && ahead != 0 && !isRounded
 }
 
 func isOtherFloat(bound []byte, x float64) bool {
