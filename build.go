@@ -82,3 +82,10 @@ func (p Program) isOurs() (parts string, ours bool) {
 	}
 	return fmt.Sprintf("%s %.4x", p.Name, sha256.Sum256([]byte(parts))), p.Step != nil
 }
+
+// isPinned reports whether a program's result depends on nothing but its arguments and its Inputs. That is known only of
+// Lockstep's own, but for the one that runs Python: a user's code may read anything.
+func (p Program) isPinned() bool {
+	_, ours := p.isOurs()
+	return ours && p.Name != "python" || p.standsForPinned
+}

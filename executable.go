@@ -36,7 +36,6 @@ type question struct {
 type reply struct {
 	Program   *outline
 	Inputs    []Input
-	Outdated  string
 	Spellings [][]byte
 	Forecasts map[int]forecastReply
 	Err       *repliedError
@@ -46,12 +45,12 @@ type reply struct {
 
 // An outline is what a submitter needs of a program's fields.
 type outline struct {
-	Name, Version                                         string
-	Elastic, Inputs, Outdated, Forecast, Check, Spellings bool
+	Name, Version                                       string
+	Elastic, Inputs, Pinned, Forecast, Check, Spellings bool
 }
 
 func (p Program) outline() outline {
-	return outline{p.Name, p.Version, p.Elastic, p.Inputs != nil, p.Outdated != nil, p.Forecast != nil, p.Check != nil, p.Spellings != nil}
+	return outline{p.Name, p.Version, p.Elastic, p.Inputs != nil, p.isPinned(), p.Forecast != nil, p.Check != nil, p.Spellings != nil}
 }
 
 func unasked(programs []Program) (r reply) {
@@ -114,8 +113,6 @@ func (q question) answer(programs []Program) (r reply) {
 	switch p, ctx := programs[i], store.WithPatience(withStore(context.Background(), q.Access), q.Patience); q.Function {
 	case "Inputs":
 		r.Inputs, _, err = p.Inputs(location.WithOwn(ctx, q.Saved.Out), q.Saved.Args)
-	case "Outdated":
-		r.Outdated, err = p.Outdated(ctx, &q.Saved)
 	case "Forecast":
 		r.Forecasts, err = q.forecasts(ctx, p)
 	case "Check":
@@ -197,18 +194,12 @@ func (s submission) standIn(ctx context.Context) (Program, error) {
 	} else if err != nil {
 		return p, err
 	}
-	p.Name, p.Version, p.Elastic = theirs.Name, theirs.Version, theirs.Elastic
+	p.Name, p.Version, p.Elastic, p.standsForPinned = theirs.Name, theirs.Version, theirs.Elastic, theirs.Pinned
 	p.Step = func(context.Context, *Round) error { return errors.New("the step is only in the job's executable") }
 	if p.Inputs == nil && theirs.Inputs {
 		p.Inputs = func(ctx context.Context, args []byte) ([]Input, any, error) {
 			r, err := call(ctx, "Inputs", &Saved{Args: args, Out: location.Own(ctx)})
 			return r.Inputs, nil, err
-		}
-	}
-	if p.Outdated == nil && theirs.Outdated {
-		p.Outdated = func(ctx context.Context, saved *Saved) (string, error) {
-			r, err := call(ctx, "Outdated", saved)
-			return r.Outdated, err
 		}
 	}
 	if p.Forecast == nil && theirs.Forecast {

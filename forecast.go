@@ -13,7 +13,6 @@ import (
 	"lockstep/internal/location"
 	"lockstep/internal/platform/estimate"
 	"lockstep/internal/proto/control"
-	python "lockstep/internal/python/library"
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 	"lockstep/store"
@@ -144,8 +143,6 @@ func (s *submission) earlierClaim(ctx context.Context) (location.Claim, error) {
 
 // checkFinished refuses a job that is over the quota, unless its output is there already, so that it needs no workers.
 func (s *submission) checkFinished(ctx context.Context) error {
-	// The coordinator will ask the workers' machines what they have, so an answer that tells nothing will do here.
-	ctx = python.WithWorkers(ctx, func(context.Context, python.Question) []python.Versions { return []python.Versions{{}} })
 	found, err := coordinator.Preview(ctx, s.config(), s.inputs)
 	if control.MayPass(err) || err == nil && found.Published {
 		return err

@@ -26,6 +26,8 @@ type Result struct {
 	Status Status `json:"status"`
 	// Reason says why the job failed or was refused. It names settings as Go does.
 	Reason string `json:"reason"`
+	// RunID is the [Job.RunID] that resumes or reports the job. It is empty if the job has not begun, or ignores it.
+	RunID string `json:"run_id"`
 	// AlreadyFinished is set if the output was committed before this run.
 	AlreadyFinished bool `json:"already_finished"`
 
@@ -104,7 +106,7 @@ func newResult(r *report.Report) (result Result, err error) {
 var (
 	flagInReason = regexp.MustCompile(`(^|[ (])--([a-z]+(?:-[a-z]+)*)`)
 	// fieldsOfFlags has the fields whose names do not follow from their flags'.
-	fieldsOfFlags = map[string]string{"relay-count": "Relays", "rounds": "MinRounds", "cloud": "ModelAWS", "nat": "NAT"}
+	fieldsOfFlags = map[string]string{"relay-count": "Relays", "rounds": "MinRounds", "cloud": "ModelAWS", "nat": "NAT", "run-id": "RunID"}
 )
 
 // inTermsOfGo gives the field for each flag that a reason names. A report names flags, since

@@ -3,10 +3,12 @@ package lockstep
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,7 +31,7 @@ var ErrRefused = errors.New("the job was refused")
 // Run runs a job and waits for it. The error is nil only if the job's output is
 // committed. The result describes a job that failed too.
 //
-// If ctx ends, the job stops. Running the same job again resumes it from its
+// If ctx ends, the job stops. Running the same job again, with the same [Job.RunID], resumes it from its
 // last saved round, or returns its result at once if it had finished. If ctx has ended by then,
 // Run still takes up to 25 s to see whether the inputs of the finished job are these.
 //
@@ -172,11 +174,17 @@ type submission struct {
 	thorough    bool
 }
 
+// randomRunIDLength gives 60 bits, and is short enough to type.
+const randomRunIDLength = 12
+
 // do checks a job, has action run or estimate it, and returns the result. An
 // error from action refuses the job, unless it may pass or says itself that it fails it.
 func (j Job) do(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (Result, error) {
 	j.Program, j.Out, j.Args = j.Program.attached(), store.Absolute(j.Out), slices.Clone(j.Args)
 	j.Memory, j.Lifetime = cmp.Or(j.Memory, limits.DefaultMemory), min(cmp.Or(j.Lifetime, limits.DefaultLifetime), limits.LongestLifetime)
+	if j.RunID == "" {
+		j.RunID, j.randomRunID = strings.ToLower(rand.Text()[:randomRunIDLength]), true
+	}
 	if j.Platform == nil {
 		return newResult(submit.Stopped(j.config(), report.Refused, errors.New("the job names no Platform: for this machine, give a lab.Local")))
 	}
@@ -217,6 +225,7 @@ func (j Job) config() coordinator.Config {
 			Recheck: store.Recheck(j.Recheck), Elastic: j.Program.Elastic, Access: j.access(),
 		},
 		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
-		Spares: j.spares(), MaxRows: j.MaxRows, MaxCost: j.MaxCost, Outdated: j.Program.outdated,
+		Spares: j.spares(), MaxRows: j.MaxRows, MaxCost: j.MaxCost,
+		RunID: location.RunID{Text: j.RunID, Random: j.randomRunID}, Pinned: j.Program.isPinned(),
 	}
 }

@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -26,7 +28,11 @@ import (
 // own.go on two workers, and unfinished/ the same with `--args fail`. The JSON files are what its `status --json` printed.
 // For 08eb69c1, own.go also had Inputs: lockstep.NoInputs.
 func eachRelease(t *testing.T, test func(t *testing.T, release, dir string)) {
-	for _, release := range []string{"b816a44", "767092a9", "08eb69c1"} {
+	inArchives(t, []string{"b816a44", "767092a9", "08eb69c1", "46f0165c"}, test)
+}
+
+func inArchives(t *testing.T, releases []string, test func(t *testing.T, release, dir string)) {
+	for _, release := range releases {
 		t.Run(release, func(t *testing.T) {
 			archive, err := zip.OpenReader("testdata/released/" + release + ".zip")
 			must(t, err)
@@ -78,17 +84,24 @@ func TestAReleasesOutputHasItsStatusAndItsNotes(t *testing.T) {
 // own has the name and the version of own.go, and writes nothing.
 var own = lockstep.Program{Name: "own", Version: "1", Inputs: lockstep.NoInputs, Step: func(context.Context, *lockstep.Round) error { return nil }}
 
+// runIDInRefusal returns the id that a command is told to give. The releases' logs have none of their own.
+func runIDInRefusal(t *testing.T, p lockstep.Program, o locksteptest.Options) string {
+	t.Helper()
+	_, err := locksteptest.Run(t, p, o).Wait()
+	named := regexp.MustCompile(`give Job.RunID (\w+)`).FindStringSubmatch(fmt.Sprint(err))
+	if !errors.Is(err, lockstep.ErrRefused) || named == nil {
+		t.Fatalf("the job ended with %v", err)
+	}
+	return named[1]
+}
+
 func TestAReleasesFinishedJobIsReportedByItsCommand(t *testing.T) {
 	eachRelease(t, func(t *testing.T, _, dir string) {
-		result, err := locksteptest.Run(t, own, locksteptest.Options{Ranks: 2, Out: dir + "/own"}).Wait()
+		o := locksteptest.Options{Ranks: 2, Out: dir + "/own"}
+		o.RunID = runIDInRefusal(t, own, o)
+		result, err := locksteptest.Run(t, own, o).Wait()
 		must(t, err)
 		expectFields(t, result.Report, dir+"/own.json", fieldsInTheLog...)
-
-		silent := own
-		silent.Inputs = nil
-		if result, err := locksteptest.Run(t, silent, locksteptest.Options{Ranks: 2, Out: dir + "/own"}).Wait(); !strings.Contains(result.Reason, "NoInputs") {
-			t.Errorf("a program that does not say what it reads ended with %v", err)
-		}
 
 		// A file's version has its change time, which no archive keeps. So the join is told that its inputs are as logged.
 		s, err := store.Open(t.Context(), dir+"/join")
@@ -124,7 +137,7 @@ func TestAReleasesOutputCanBeOverwritten(t *testing.T) {
 }
 
 func TestAReleasesUnfinishedJobIsRefusedUnlessItIsToBeOverwritten(t *testing.T) {
-	eachRelease(t, func(t *testing.T, _, dir string) {
+	inArchives(t, []string{"b816a44", "767092a9", "08eb69c1"}, func(t *testing.T, _, dir string) {
 		o := locksteptest.Options{Ranks: 2, Out: dir + "/unfinished", Args: []byte("fail")}
 		if result, err := locksteptest.Run(t, own, o).Wait(); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(result.Reason, "unfinished job of another release") {
 			t.Errorf("the job ended with %v", err)
@@ -142,6 +155,19 @@ func TestAReleasesUnfinishedJobIsRefusedUnlessItIsToBeOverwritten(t *testing.T) 
 		o.Overwrite = true
 		if result, err := locksteptest.Run(t, own, o).Wait(); err != nil || result.RowsOut > 0 {
 			t.Errorf("the job ended with %v, and has kept %d rows", err, result.RowsOut)
+		}
+	})
+}
+
+func TestAProgramsJobThatTheLastReleaseLeftUnfinishedIsResumed(t *testing.T) {
+	inArchives(t, []string{"46f0165c"}, func(t *testing.T, _, dir string) {
+		p, o := own, locksteptest.Options{Ranks: 2, Out: dir + "/unfinished", Args: []byte("fail")}
+		p.Plan = func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+			return &lockstep.Plan{Commit: s.Round == 2}, nil
+		}
+		o.RunID = runIDInRefusal(t, p, o)
+		if result, err := locksteptest.Run(t, p, o).Wait(); err != nil || result.RoundsSaved != 2 || result.RowsOut != 2 { // Those of its first round.
+			t.Errorf("the job ended with %v, and has %d rows", err, result.RowsOut)
 		}
 	})
 }

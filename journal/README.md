@@ -209,6 +209,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [rare-paths-meet](rare-paths-meet.md): a campaign forces each of the planner's rare paths under each way to recover, and counts the pairs that ran.
 - [meaning-in-the-type](meaning-in-the-type.md): the binder knows units, zones, calendars, categories and collations.
 - [an-output-describes-itself](an-output-describes-itself.md): each file has its partitions' types and its footer's checksum.
+- [the-caller-names-the-run](the-caller-names-the-run.md): only the same run id resumes or reports a program, in place of guesses at what it depends on.
 - [what-steps-really-use](what-steps-really-use.md): a job is known by what its steps have loaded and read.
 - [errors-that-may-pass](errors-that-may-pass.md): one place asks the SDK which errors of AWS are worth another try.
 

@@ -1,5 +1,7 @@
 # What steps really use
 
+Of this, only the record of loaded code remains. [The caller names the run](the-caller-names-the-run.md) replaced the rest.
+
 ## The problem
 
 [A job was known by what its source names](what-makes-the-same-job.md), as the submitter saw that. A plugin, a node's own library, a variable and an undeclared file each gave an old or mixed answer with status 0.

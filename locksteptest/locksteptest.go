@@ -6,6 +6,7 @@ package locksteptest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ type Options struct {
 	// Out is the output location; by default a temporary directory. Running a
 	// job again with the same one resumes it.
 	Out string
+	// RunID has one fixed default, so that jobs are the same run unless a test says otherwise.
+	RunID string
 	// For when to set Overwrite, LinkRate, Topology, Exchange and Recovery, see lockstep.Job.
 	Overwrite bool
 	Memory    int64
@@ -76,7 +79,7 @@ func Run(t testing.TB, program lockstep.Program, o Options) *Job {
 	go func() {
 		defer close(j.done)
 		j.result, j.err = lockstep.Run(ctx, lockstep.Job{
-			Program: program, Args: o.Args, Out: o.Out, Overwrite: o.Overwrite,
+			Program: program, Args: o.Args, Out: o.Out, RunID: cmp.Or(o.RunID, "test"), Overwrite: o.Overwrite,
 			Platform: &j.platform, Workers: o.Ranks, Memory: o.Memory, Lifetime: o.Lifetime, LinkRate: o.LinkRate,
 			Topology: o.Topology, Exchange: o.Exchange, Recovery: o.Recovery, Events: &events,
 		})

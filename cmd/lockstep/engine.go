@@ -37,7 +37,7 @@ func (j *jobFlags) addEngine(cmd *cobra.Command, f engineFlags) {
 		return err
 	})
 	flags.Lookup("into").Hidden = true
-	j.addOverwrite(cmd)
+	j.addReuse(cmd)
 	j.addForecast(cmd)
 	j.staging(cmd)
 	j.add(cmd)

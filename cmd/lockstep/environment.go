@@ -86,6 +86,8 @@ func loadSetting(line string, known []string, values map[string]string) error {
 		return errors.New("it is not NAME=value, in UTF-8 and with no space before the =")
 	case name == role.VariableFor(envFileFlag):
 		return errors.New("it names a file of settings, and only one file is read: copy that one's lines here")
+	case name == role.VariableFor(runIDFlag):
+		return fmt.Errorf("%s names one run, and this file would give it to every run: remove the line, and give --%s", name, runIDFlag)
 	case twice && first != value && slices.Contains(known, name):
 		return fmt.Errorf("it gives %s a second value, and only one can count", name)
 	case isExported && exported == "" && value != "" && slices.Contains(known, name):

@@ -79,7 +79,7 @@ func TestAMisspeltSettingIsRefused(t *testing.T) {
 func TestASettingThatWouldBeDroppedIsRefused(t *testing.T) {
 	t.Setenv("LOCKSTEP_LEFT_WHERE", "")
 	t.Setenv("LOCKSTEP_ENV_FILE", "the first")
-	for text, advice := range map[string]string{"LOCKSTEP_LEFT_WHERE=k < 10": "unset", "LOCKSTEP_ENV_FILE=/etc/site.env": "one file"} {
+	for text, advice := range map[string]string{"LOCKSTEP_LEFT_WHERE=k < 10": "unset", "LOCKSTEP_ENV_FILE=/etc/site.env": "one file", "LOCKSTEP_RUN_ID=tonight": "every run"} {
 		file := filepath.Join(t.TempDir(), "settings")
 		os.WriteFile(file, []byte(text), 0o600)
 		if err := loadEnvironment(file, variablesOf(rootCommand())); err == nil || !strings.Contains(err.Error(), advice) {

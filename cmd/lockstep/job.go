@@ -149,7 +149,7 @@ func (j *jobFlags) run(ctx context.Context, program lockstep.Program, args []byt
 	case errors.Is(err, lockstep.ErrRefused):
 		return nil, refusal{errors.New(r.Reason)}
 	case err != nil && ctx.Err() != nil && !r.Unsure:
-		return nil, fmt.Errorf("interrupted with %s saved: run the same command again to resume", display.Count(int64(result.RoundsSaved), "round"))
+		return nil, fmt.Errorf("interrupted with %s saved: run %s again to resume", display.Count(int64(result.RoundsSaved), "round"), display.SameCommand(r))
 	case err != nil:
 		return nil, errors.New(r.Reason)
 	}

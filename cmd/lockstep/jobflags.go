@@ -88,8 +88,11 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 	})
 }
 
-// addOverwrite is for the commands whose output location is the user's.
-func (j *jobFlags) addOverwrite(cmd *cobra.Command) {
+const runIDFlag = "run-id"
+
+// addReuse is for the commands whose output location is the user's, and so may hold an earlier job.
+func (j *jobFlags) addReuse(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&j.RunID, runIDFlag, "", "name this run, as by its date: only the same `ID` resumes or reports a program, or a job on files with no ETag (default: a random one)")
 	// Off by default: see lockstep.Job.Overwrite.
 	cmd.Flags().BoolVar(&j.Overwrite, "overwrite", false, "replace an earlier job's output, which stays whole until the new one is ready")
 }

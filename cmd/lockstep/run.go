@@ -36,8 +36,9 @@ func runCommand() *cobra.Command {
 		Use:   "run DIRECTORY|EXECUTABLE|FILE.py",
 		Short: "Run a program of your own",
 		Long: `Run runs a program with the same rounds, recovery and commit as a join.
-The same command resumes the job, unless the program, its libraries or its inputs have changed
-since. It reports a finished job only if the program says what it reads.
+The same command with the same --run-id resumes the job, or reports it if it has finished,
+unless the program, its libraries or its inputs have changed. Without --run-id, the job
+gets a random one, which is printed.
 
 A Go program's main calls lockstep.Main. Given the directory of its source, run builds
 it first. The lab runs that executable as its workers. On Lambda, or on lab hosts, the
@@ -58,9 +59,6 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 				err = cmp.Or(python.CheckHangTimeout(job.HangTimeout), err)
 				if !cmd.Flags().Changed("recovery") {
 					job.Recovery = lockstep.RecoveryRound // Such steps are seldom deterministic.
-				}
-				if job.launcher != "" { // This machine must not answer for the nodes, and only a coordinator can ask them.
-					cmd.SetContext(library.WithWorkers(cmd.Context(), func(context.Context, library.Question) []library.Versions { return nil }))
 				}
 				if err == nil && !job.isRemote() {
 					_, err = exec.LookPath(library.Interpreter())
@@ -94,7 +92,7 @@ was installed for, or LOCKSTEP_PYTHON, or python3. Its --recovery is round by de
 	flags.DurationVar(&job.HangTimeout, "hang-timeout", python.DefaultHangTimeout, "replace a worker whose Python step computes nothing for this long, outside a collective")
 	flags.StringVar(&out, "out", "", "the `URL` for the job's output and log, which must hold nothing else")
 	choiceFlag(cmd, &arch, "arch", "the processor of the lab hosts, or of a function that does not say", deploy.AMD64, deploy.ARM64)
-	job.addOverwrite(cmd)
+	job.addReuse(cmd)
 	job.add(cmd)
 	require(cmd, "out", "workers")
 	return cmd

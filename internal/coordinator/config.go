@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/build"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
+	"lockstep/internal/location"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -74,8 +75,10 @@ type Config struct {
 	// WithholdArgs keeps Args from the workers, whose program does not read them.
 	// Off by default: see lockstep.Program.OnlyPlanReadsArgs.
 	WithholdArgs bool `json:"-"`
-	// Outdated is the program's, and may be nil.
-	Outdated Outdated `json:"-"`
+	// RunID and Pinned decide whether a job in the output location is this command's: see location.Submission.
+	// Unlike Run, RunID may be the same for many commands, so nothing on the network goes by it.
+	RunID  location.RunID `json:"run_id,omitzero"`
+	Pinned bool           `json:"-"`
 }
 
 // RecoveryMode says how much work is done again when a worker dies.

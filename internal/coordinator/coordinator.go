@@ -109,11 +109,7 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	case err != nil:
 		return c.announceEnd(&joblog.History{}, (&joblog.History{}).Report(), err), nil
 	case found.Published:
-		r := c.earlierReport(ctx, found)
-		if err := c.Config.checkCurrent(found.Log); err != nil {
-			return c.announceEnd(&joblog.History{}, (&joblog.History{}).Report(), err), nil
-		}
-		return c.announceEnd(found.Log, r, nil), nil
+		return c.announceEnd(found.Log, c.earlierReport(ctx, found), nil), nil
 	}
 
 	log, config := found.Log, c.Config
@@ -359,6 +355,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 			if err != nil {
 				return refusal("%w", err)
 			}
+			e.Takeover.RunID = submission.NeededRunID()
 			watchdog.Feed(ctx)
 			defer c.tellAhead(ctx, log.Job, c.objectsAhead())()
 			e.Next, err = c.Plan(ctx, c.Config, Plan{})

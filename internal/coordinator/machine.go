@@ -201,7 +201,7 @@ func NewMachine(c Config, log *joblog.History) *Machine {
 	m.countEarlierWorkers()
 	m.wasFull = log.SavedSinceResume() || !slices.ContainsFunc(m.ranks, func(s rankState) bool { return !s.inherited })
 	m.yielder.hadEnough = m.wasFull
-	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch)})
+	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch), RunID: log.RunID()})
 	m.repeatRollback()
 	if log.Committed() {
 		m.commit()

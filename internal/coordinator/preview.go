@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 
 	"lockstep/internal/joblog"
@@ -16,9 +15,6 @@ import (
 // Lister returns what a job would read if it began now.
 type Lister func(ctx context.Context, c Config) ([]joblog.Input, error)
 
-// Outdated says why a job that has come as far as a plan is not the one that would begin now, or returns "".
-type Outdated func(ctx context.Context, c Config, last *joblog.Plan) (string, error)
-
 // Preview returns the job that a coordinator would find in the output location,
 // or the error with which it would stop there. It writes nothing.
 func Preview(ctx context.Context, c Config, inputs Lister) (*location.Found, error) {
@@ -26,27 +22,7 @@ func Preview(ctx context.Context, c Config, inputs Lister) (*location.Found, err
 	if err != nil {
 		return nil, err
 	}
-	found, err := location.Submit(ctx, out, c.submission(ctx, inputs))
-	if err == nil && found.Published {
-		err = c.checkCurrent(found.Log)
-	}
-	return found, err
-}
-
-// checkCurrent refuses a finished job whose output may be out of date, unless this very run of the command has made it.
-func (c Config) checkCurrent(log *joblog.History) error {
-	why := location.WhyInputsAreUnknown(log)
-	if why == "" || c.Job != 0 {
-		return nil
-	}
-	for _, e := range log.Entries {
-		var leader Config
-		if e.Takeover != nil && json.Unmarshal(e.Takeover.Config, &leader) == nil && c.Run != "" && leader.Run == c.Run {
-			return nil
-		}
-	}
-	return refusal("%s holds this command's finished job, which may be out of date: %s. "+
-		"Give --overwrite to run it again, or ask lockstep status whether it has finished", c.Out, why)
+	return location.Submit(ctx, out, c.submission(ctx, inputs))
 }
 
 // EarlierClaim returns the claim of the job in the output location, if c with that
@@ -89,19 +65,13 @@ func (c Config) open(ctx context.Context) (store.Store, error) {
 // submission returns the job as its location sees it. inputs may be nil.
 func (c Config) submission(ctx context.Context, inputs Lister) location.Submission {
 	return location.Submission{
-		Spec: c.spec(), Spares: c.Spares, Overwrite: c.Overwrite, Given: c.Given, GivenDirectory: c.GivenDirectory,
+		Spec: c.spec(), Spares: c.Spares, Overwrite: c.Overwrite, Given: c.Given, GivenDirectory: c.GivenDirectory, RunID: c.RunID, Pinned: c.Pinned,
 		Inputs: sync.OnceValues(func() ([]joblog.Input, error) {
 			if inputs == nil {
 				return nil, nil
 			}
 			return inputs(ctx, c)
 		}),
-		Outdated: func(last *joblog.Plan) (string, error) {
-			if c.Outdated == nil {
-				return "", nil
-			}
-			return c.Outdated(ctx, c, last)
-		},
 	}
 }
 

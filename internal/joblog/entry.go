@@ -103,6 +103,8 @@ type Takeover struct {
 	Uncounted time.Duration `json:"uncounted,omitempty"`
 	// Replaces, in the first entry of a job that overwrites, has itself and the jobs that were in its location then.
 	Replaces []wire.Job `json:"replaces,omitempty"`
+	// RunID, in the first entry, is the one that a command needs to resume or report the job. It is empty if any will do.
+	RunID string `json:"run_id,omitempty"`
 	// Config lets a standby carry on as this coordinator would have.
 	Config json.RawMessage `json:"config,omitempty"`
 }

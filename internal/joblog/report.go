@@ -16,7 +16,7 @@ func (h *History) Report() *report.Report {
 	if h.Leader == nil {
 		return r
 	}
-	r.Program, r.Workers = h.Leader.Program, h.Leader.Ranks
+	r.Program, r.Workers, r.RunID = h.Leader.Program, h.Leader.Ranks, h.RunID()
 	r.Ranks = make([]report.Rank, r.Workers)
 	redone := map[wire.Round]int{}
 	r.EarlierSeconds = h.Earlier.Seconds()
@@ -38,6 +38,14 @@ func (h *History) Report() *report.Report {
 		addRound(r, saved, redone[saved.Round]+1)
 	}
 	return r
+}
+
+// RunID returns that of the job's first entry.
+func (h *History) RunID() string {
+	if len(h.Entries) == 0 || h.Entries[0].Takeover == nil {
+		return ""
+	}
+	return h.Entries[0].Takeover.RunID
 }
 
 // Usage returns what the job is last known to have used, apart for the workers that had ended and those that had not.

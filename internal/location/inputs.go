@@ -13,28 +13,8 @@ import (
 	"lockstep/store"
 )
 
-// UnknownInputs names an input of a job that may read more than its others. Its Version says why, and how to mend that.
-const UnknownInputs = "what it may read"
-
-// WhyInputsAreUnknown returns that Version, or "" if the job has no such input.
-func WhyInputsAreUnknown(log *joblog.History) string {
-	if log.Leader == nil {
-		return ""
-	}
-	return strings.Join(versions(log.Entries[0].Inputs)[UnknownInputs], "")
-}
-
-// checkNotOutdated refuses a job whose rounds have used something that has changed since.
-func (sub Submission) checkNotOutdated(s store.Store, log *joblog.History) error {
-	if sub.Outdated == nil || log.Plan == nil {
-		return nil
-	}
-	why, err := sub.Outdated(log.Plan)
-	if err != nil || why == "" {
-		return err
-	}
-	return refusal("%s holds this command's job, but %s: choose another output location, or give --overwrite", s.URL(""), why)
-}
+// unknownInputs is no input. It is what 0.1.0 logged for a program that named none.
+const unknownInputs = "what it may read"
 
 // A refusal names so many changed inputs, and quotes so many bytes of an argument.
 const changesNamed, bytesQuoted = 2, 80
@@ -68,6 +48,7 @@ func describeArgs(before, now []byte) string {
 // describeChanges says how two lists of inputs differ, or returns "".
 func describeChanges(before, now []joblog.Input) string {
 	old, current := versions(before), versions(now)
+	delete(old, unknownInputs)
 	var changes []string
 	for _, name := range slices.Sorted(maps.Keys(current)) {
 		switch was, existed := old[name]; {

@@ -32,8 +32,9 @@ type Submission struct {
 	// Inputs returns what the job would read if it began now. It is called only
 	// if there is a job to compare with, or an output to replace.
 	Inputs func() ([]joblog.Input, error)
-	// Outdated, if not nil, is asked about a job with the same command and inputs. It says why that is another all the same, or returns "".
-	Outdated func(last *joblog.Plan) (string, error)
+	RunID  RunID
+	// Pinned says that the program depends on nothing but its arguments and its Inputs.
+	Pinned bool
 	// Spellings is for EarlierClaim. The submitter then takes on the earlier job's spelling, so nothing else needs it.
 	Spellings Spellings
 }
@@ -85,9 +86,14 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	if err == nil {
 		found, err = c.find(ctx, owner, sub)
 	}
+	if err == nil {
+		err = sub.checkSameRun(found)
+	}
 	switch {
+	case errors.Is(err, errNeedsRunID):
+		return nil, err
 	case errors.Is(err, store.ErrNotFound):
-	case sub.Overwrite && (err == nil && (found.Published || WhyInputsAreUnknown(found.Log) != "") || cannotResume(err)):
+	case sub.Overwrite && (err == nil && found.Published || cannotResume(err)):
 	case errors.Is(err, errDamaged) && c.onlyClaims():
 	default:
 		return found, err
@@ -308,11 +314,6 @@ func (c *contents) resume(ctx context.Context, o *Owner, sub Submission) (*Found
 	if other := sub.differsFrom(o.Claim, log); other != "" {
 		return nil, refusal("%s holds %s: choose another output location, or give --overwrite", c.store.URL(""), other)
 	}
-	if !sub.Overwrite || !c.published(log) { // Otherwise it is replaced anyway.
-		if err := sub.checkNotOutdated(c.store, log); err != nil {
-			return nil, err
-		}
-	}
 	if log.Leader == nil && c.succeeded(o.Job) {
 		return nil, refusal("%s holds a job's output without its log: choose another output location, or give --overwrite", c.store.URL(""))
 	}
@@ -369,9 +370,7 @@ func (sub Submission) changesSince(log *joblog.History) string {
 		return ""
 	case !slices.Equal(versions(first.Inputs)[joblog.ProgramInput], versions(inputs)[joblog.ProgramInput]):
 		// Another version may name the same files otherwise.
-		return ", which another version of the program began (the program was changed)"
-	case WhyInputsAreUnknown(log) == "" && versions(inputs)[UnknownInputs] != nil:
-		return ", and " + versions(inputs)[UnknownInputs][0]
+		return ", which another version of the program or of Lockstep began (the program was changed), and only that version resumes"
 	case first.Format < joblog.ChangeTimesSince && slices.ContainsFunc(first.Inputs, inDirectory):
 		return ", which an earlier release of Lockstep began, whose record of files in a directory cannot be compared with this one's"
 	default:

@@ -43,11 +43,8 @@ type child struct {
 	// kill ends it. reap does so when it has hung up, and so may be dead and have left orphans.
 	kill, reap func()
 	// record is what it has last told of its steps, as the JSON of a recorded.
-	record      []byte
-	libraries   library.Reader
-	environment environment
-	// named keeps what namedVariables has found, by its argument.
-	named map[bool][]string
+	record    []byte
+	libraries library.Reader
 }
 
 func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration) error {
@@ -90,7 +87,7 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 		ended(fmt.Errorf("its Python process ended in the step (%v)", cmd.ProcessState))
 	}()
 	conn := watchedConn{ours, cmd.Process.Pid, hangTimeout}
-	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life, environment: environment{}, named: map[bool][]string{}}
+	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life}
 	c.kill, c.reap = func() { killed.CompareAndSwap(false, ctx.Err() == nil); kill() }, kill
 	return nil
 }
@@ -100,7 +97,10 @@ func command(ctx context.Context, source Source) *exec.Cmd {
 	job, _ := exactjson.MarshalWith(source, inHex) // It has only strings.
 	// The start-up code comes through the environment, so that ps shows the program instead.
 	cmd := exec.CommandContext(ctx, library.Interpreter(), "-u", "-P", "-c", "import os; exec(os.environ.pop('LOCKSTEP_START'))", source.Modules[source.Main].Path)
-	cmd.Env = slices.Concat(library.Defaults(runtime.GOMAXPROCS(0)), os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._start"].Source)})
+	// The user's settings win over these. With one seed, hash() agrees on all ranks. Without a number of threads,
+	// NumPy and pyarrow would start one for each core of the machine.
+	defaults := []string{"PYTHONHASHSEED=0", fmt.Sprint("OMP_NUM_THREADS=", runtime.GOMAXPROCS(0))}
+	cmd.Env = slices.Concat(defaults, os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._start"].Source)})
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(job), os.Stderr, os.Stderr // The worker's own output is its events.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error {

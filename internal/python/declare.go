@@ -18,23 +18,21 @@ var (
 )
 
 // declarations returns the URLs that the modules declare, in which {args} is still to be replaced.
-// says is whether the main module has a declaration, if only an empty one.
-func (s Source) declarations() (urls []string, says bool, _ error) {
+func (s Source) declarations() (urls []string, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(s.Modules)) {
 		for c := range comments(string(s.Modules[name].Source)) {
 			switch match := declaration.FindStringSubmatch(c.text); {
 			case match != nil && c.alone:
-				says = says || name == s.Main
 				if url := strings.TrimSpace(match[1]); url != "" && !slices.Contains(urls, url) {
 					urls = append(urls, url)
 				}
 			case meantForUs.MatchString(c.text) && (c.line > 1 || !strings.HasPrefix(c.text, "#!")):
-				return nil, false, fmt.Errorf("%s, line %d: the comment %q is not understood. To declare an input, "+
+				return nil, fmt.Errorf("%s, line %d: the comment %q is not understood. To declare an input, "+
 					"write `# lockstep-input: URL` on a line of its own. Otherwise reword the comment", s.Modules[name].Path, c.line, c.text)
 			}
 		}
 	}
-	return urls, says, nil
+	return urls, nil
 }
 
 // A comment runs from its # to the end of its line.

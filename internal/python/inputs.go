@@ -15,7 +15,6 @@ import (
 	"lockstep"
 	"lockstep/internal/data/table"
 	"lockstep/internal/exactjson"
-	"lockstep/internal/location"
 	"lockstep/internal/python/library"
 	"lockstep/internal/share"
 	"lockstep/store"
@@ -39,7 +38,7 @@ func NewArgs(file, text, out string, remote func(imports []string) (*Remote, err
 		return nil, err
 	}
 	args := Args{Text: text, Source: source}
-	if args.Inputs, args.Declared, err = source.declarations(); err != nil {
+	if args.Inputs, err = source.declarations(); err != nil {
 		return nil, err
 	}
 	for i, url := range args.Inputs {
@@ -57,7 +56,7 @@ func NewArgs(file, text, out string, remote func(imports []string) (*Remote, err
 // Declares reports whether a file is among the inputs of a program with some --args, or would be if it were written.
 func Declares(program, text, file string) bool {
 	source, _ := readSource(program) // A program that cannot be read declares nothing, and will be refused.
-	urls, _, _ := source.declarations()
+	urls, _ := source.declarations()
 	return slices.ContainsFunc(urls, func(url string) bool {
 		listed, _, _ := withListed("", []string{strings.ReplaceAll(url, "{args}", text)})
 		return slices.ContainsFunc(listed, func(input string) bool { return wouldHave(input, file) })
@@ -105,13 +104,6 @@ func inputs(ctx context.Context, encoded []byte) (all []lockstep.Input, _ any, e
 	}
 	for place, version := range libraries.Versions {
 		versions["the library "+place] = fmt.Sprintf("%x", version)
-	}
-	switch {
-	case !args.Declared:
-		versions[location.UnknownInputs] = "the program does not say what it reads. " +
-			"Give it a comment `# lockstep-input: URL` for each input, or one with nothing after the colon if it has none"
-	case args.Remote != nil && args.Remote.Libraries == "":
-		versions[location.UnknownInputs] = "the function did not say what code it has, so its libraries may have changed. Allow lambda:GetFunctionConfiguration"
 	}
 	for _, name := range slices.Sorted(maps.Keys(versions)) {
 		all = append(all, lockstep.Input{Name: name, Version: versions[name]})
@@ -167,7 +159,7 @@ func (w *watch) look(ctx context.Context, args Args, thorough bool) (touched boo
 }
 
 func changed(what string) error {
-	return fmt.Errorf("%s changed while the job ran: to begin again on the new ones, give --overwrite", what)
+	return fmt.Errorf("%s changed while the job ran: to begin again on the new ones, give --overwrite and a new --run-id", what)
 }
 
 // listedAtOnce is how many URLs are listed together.

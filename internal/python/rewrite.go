@@ -44,7 +44,7 @@ func (s planState) continueRewrite(saved *lockstep.Saved) (*lockstep.Plan, error
 	if more {
 		return s.planRewrite(), nil
 	}
-	return s.commit(), nil
+	return &lockstep.Plan{Commit: true}, nil
 }
 
 func (s planState) planRewrite() *lockstep.Plan {

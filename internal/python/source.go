@@ -30,9 +30,8 @@ type Source struct {
 	Pinned map[string]string `json:",omitempty"`
 	// Imports are the top-level names that all those may import. The ones that lead elsewhere are its libraries.
 	Imports []string `json:",omitempty"`
-	// Inputs are the URLs that the program declares. Without Declared it may read others.
-	Inputs   []string
-	Declared bool
+	// Inputs are the URLs that the program declares.
+	Inputs []string
 }
 
 // Module is one file of a Source.

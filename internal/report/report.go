@@ -37,6 +37,8 @@ type Report struct {
 	Job     wire.Job   `json:"job"`
 	Program string     `json:"program"`
 	Epoch   wire.Epoch `json:"epoch"`
+	// RunID is the one that resumes or reports the job. It is empty if the job has not begun, or needs none.
+	RunID string `json:"run_id,omitempty"`
 	// AlreadyFinished is set if the output was committed before this run.
 	AlreadyFinished bool `json:"already_finished,omitempty"`
 	// Unsure is set if the command has failed, and cannot tell whether its job has.

@@ -92,15 +92,6 @@ func deal(ctx context.Context, saved *lockstep.Saved, inputs []Input) (dealt, er
 	return d, nil
 }
 
-// CheckWhole refuses an input that has an unfinished or damaged output in it. It is for a job that is not planned again.
-func CheckWhole(ctx context.Context, saved *lockstep.Saved, in Input) error {
-	_, refusal, err := inspect(ctx, saved, in)
-	if errors.Is(err, table.ErrBrokenOutput) || control.MayPass(refusal) {
-		return lockstep.Refuse(cmp.Or(err, refusal))
-	}
-	return nil
-}
-
 // inspect returns a table, or why the input cannot be read as one, or why the job must not run at all.
 func inspect(ctx context.Context, saved *lockstep.Saved, in Input) (t *table.Table, refusal, err error) {
 	listing := in.Listing

@@ -22,13 +22,10 @@ type dealt struct {
 }
 
 func (d dealt) wrap(own *lockstep.Plan) *lockstep.Plan {
-	if own != nil && own.Commit {
-		if own.Common == nil {
-			return own
-		}
-		d = dealt{} // Only Outdated reads this plan.
+	if own == nil || own.Commit {
+		return own
 	}
-	if own == nil || d.tables != nil && own.Shares != nil && len(own.Shares) != len(d.runs) {
+	if d.tables != nil && own.Shares != nil && len(own.Shares) != len(d.runs) {
 		return own // If that is no valid plan, the job fails and says why.
 	}
 	next, given := *own, own.Last() // What is empty arrives as nil, as it does with no frame.

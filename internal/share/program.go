@@ -73,14 +73,6 @@ func Attach(p lockstep.Program) lockstep.Program {
 		next, err := p.Replan(ctx, saved)
 		return ours.wrap(next), err
 	}
-	if p.Outdated != nil {
-		attached.Outdated = func(ctx context.Context, saved *lockstep.Saved) (string, error) {
-			if _, err := unwrap(saved); err != nil {
-				return "", err
-			}
-			return p.Outdated(ctx, saved)
-		}
-	}
 	if p.Ahead != nil {
 		attached.Ahead = func(saved *lockstep.Saved) []store.Object {
 			takeInputs(saved)

@@ -14,6 +14,8 @@ A Python job was reported as finished after a change of `TZ`, or of a variable t
 
 **A library's copy.** When a library's file goes through the whole environment, the names in capitals among that file's strings count as looked up. [Comparing the whole copy](../what-steps-really-use.md#variables) would keep jobs from resuming in another shell.
 
-**Open.** A name that a library reads from C, or spells in another file than makes the copy, is missed: `test_gap_a_variable_that_only_a_library_reads_from_c_is_a_part_of_the_job`. `getenv` makes no system call, so only a preloaded C library could see it, and Lockstep has no C.
+**Left open.** A name that a library reads from C, or spells in another file than makes the copy, is missed: `test_gap_a_variable_that_only_a_library_reads_from_c_is_a_part_of_the_job`. `getenv` makes no system call, so only a preloaded C library could see it, and Lockstep has no C.
 
 **Tests.** `test_a_variable_counts_though_the_program_does_not_spell_its_name`, `test_a_variable_that_only_a_library_finds_in_a_copy_is_a_part_of_the_job`, `test_a_job_that_uses_no_local_time_resumes_in_another_zone` and `test_the_zone_counts_if_a_library_may_use_it`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

@@ -6,6 +6,8 @@ A program that runs a command and has the string `RUN_ID` is not resumed if its 
 
 **Cause.** Strings in capitals [count as variables](zone-of-a-launcher-or-wrapper-gets-the-old-answer.md) if a step may read some unseen.
 
-**Open.** Nothing has been tried. We kept that rule, since the other bug is a wrong answer.
+**Left open.** Nothing has been tried. We kept that rule, since the other bug is a wrong answer.
 
-**Test.** [Its script](../../test/known/testdata/slow/column-named-like-a-launchers-variable-stops-a-resume.py) is expected to fail.
+**Test.** A script showed it.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

@@ -6,10 +6,13 @@ An edit during round 1, of a module in a folder that the program computes, gave 
 
 **Cause.** Every file outside the libraries that was younger than the job was taken for code that a step had generated.
 
-**Fix.** Steps now record whether they could have generated Python code, by writing such a file or running a command. If no rank could have, a young file is a library like any other. The plan decides that, since one rank may write what another loads.
+**First fix.** Steps recorded whether they could have generated Python code, by writing such a file or running a command. If none could have, a young file was a library like any other.
+That left every program that runs a command open to two edits: the first got the round run again, and in that attempt the file was young. Nothing in a file says whether a step's command or a person wrote it.
 
-**If steps do run commands,** a file is judged by its age when it was loaded. One that was older than the job then is a library, so its edit gets the round run again.
+**Fix.** Age no longer matters. Every loaded file is hashed, unless it lies in a directory or a file that the step made with `tempfile`, whose audit events give the exact path. Nobody else knows that name.
 
-**Open.** A file that is younger than the job when it is first loaded, as in that second attempt, still passes for generated code. So it takes two edits to get an old or mixed answer: `test_gap_a_second_edit_is_noticed_though_a_step_runs_a_command`. Nothing in a file says whether a step's command or a person wrote it.
+**Rejected.** Exempting all of `TMPDIR` would exempt people's own code in `/tmp`. A private `TMPDIR` for each worker would be left behind whenever one is killed.
 
-**Tests.** `test_a_module_that_is_edited_in_the_first_round_is_a_part_of_the_job` and `test_an_edit_in_the_first_round_is_noticed_though_a_step_runs_a_command`.
+**Cost.** A step that generates other code in each round under a fixed name now fails its job, with a message that names the file and `tempfile.mkdtemp`.
+
+**Tests.** `test_no_job_mixes_the_versions_of_a_module_that_is_edited_as_it_runs` and `test_code_that_a_step_generates_with_tempfile_is_no_library`.

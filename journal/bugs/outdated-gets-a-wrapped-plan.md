@@ -11,3 +11,5 @@ Under `input.Declare`, a Go program's `Outdated` got other bytes in `Common` and
 **Cost.** None.
 
 **Test.** `TestOutdatedGetsThePlanThatAProgramWithTablesMade`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

@@ -11,3 +11,5 @@ A Python program's command reported last night's result, though a job had since 
 **Cost.** A Python job that is resumed or reported reads its tables' footers. A new job reads nothing more.
 
 **Test.** `test_a_finished_job_is_not_reported_once_its_table_has_an_unfinished_part`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

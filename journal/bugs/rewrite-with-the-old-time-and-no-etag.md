@@ -14,4 +14,6 @@ On a server that has no ETag for it, an input that was replaced by another of th
 
 **Test.** `TestAnInputThatIsRewrittenWithItsSizeAndTimeMakesAnotherJob`, `TestEveryReadOfAFileWithoutAnETagNoticesAnotherFooter`.
 
-**Open.** A rewrite that also keeps the footer, with every chunk's size and bounds, still passes: `TestGapAFileWithoutAnETagCanChangeBehindItsFooter`. A Python program's inputs need not be Parquet, and are still known by size and time. Any byte that is not read may be the one that changed, so only reading all of them can tell, which is the try above.
+**Since then.** A job with such an input is resumed or reported [only by its run id](../the-caller-names-the-run.md): `TestOnlyTheSameRunIDReportsAJoinOfAFileWithoutAnETag`.
+
+**Limit.** Within one run, a rewrite that also keeps the footer, with every chunk's size and bounds, still passes: `TestGapAFileWithoutAnETagCanChangeBehindItsFooter`. A Python program's inputs need not be Parquet, and are still known by size and time. Any byte that is not read may be the one that changed, so only reading all of them can tell, which is the try above.

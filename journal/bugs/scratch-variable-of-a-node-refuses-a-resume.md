@@ -11,3 +11,5 @@ A Python job could not be resumed if a step had looked up `SCRATCHDIR` or `NODE_
 **Cost.** None.
 
 **Test.** `test_a_node_s_name_and_scratch_directory_are_no_settings`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

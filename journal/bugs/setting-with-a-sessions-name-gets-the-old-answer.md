@@ -13,3 +13,5 @@ A Python job was reported as finished after a change of a variable such as `FROM
 **Cost.** A site's own `CLUSTER_SCRATCH` now counts, so a new value refuses a resume. That is [a known issue](scratch-variable-of-a-node-refuses-a-resume.md), and better than an old answer.
 
 **Test.** `TestANameThatOnlyResemblesASessionsOrACredentialsIsASetting`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

@@ -18,7 +18,9 @@ A Python job gives an old or mixed answer with status 0 if its nodes' Pythons di
 
 **Cost.** A job fails on nodes that differ in their build of Python, or in a system's library that a step loads, such as BLAS.
 
-**Open.** The platform's libraries are left out on purpose, though a new `libm` can change a last digit. Counting them would fail jobs during every rolling security update.
+**Left open.** The platform's libraries are left out on purpose, though a new `libm` can change a last digit. Counting them would fail jobs during every rolling security update.
 `basic-library-gets-the-old-answer.py` in `test/known` shows it, by mounting another zlib over the system's.
 
 **Tests.** `test_a_job_fails_if_its_nodes_have_different_pythons`, `test_the_system_s_c_libraries_are_a_part_of_the_job` and `test_a_new_plugin_makes_another_job_if_its_group_is_selected_later`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

@@ -11,3 +11,5 @@ A finished Python job was reported with status 0 though its nodes' variable had 
 **Cost.** An interrupted command exits with 1 even if nothing has changed.
 
 **Test.** `test_the_submitter_does_not_answer_for_a_node` and `test_a_finished_job_with_a_node_s_variable_is_reported_over_its_quota`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

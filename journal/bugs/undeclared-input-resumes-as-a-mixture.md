@@ -12,6 +12,8 @@ A program that declares no inputs was stopped, its files were replaced, and the 
 
 **Tries that failed.** The first version also refused programs that do declare their inputs, if they imported a library. The next took a read of `/proc` for an input. Tests caught both.
 
-**Open.** A Go program with no `Inputs` still resumes unchecked, since [Go shows nothing of what it opens](../what-steps-really-use.md#go): `TestGapAProgramWithNoInputsIsResumedOnOthers`.
+**Left open.** A Go program with no `Inputs` still resumes unchecked, since [Go shows nothing of what it opens](../what-steps-really-use.md#go): `TestGapAProgramWithNoInputsIsResumedOnOthers`.
 
 **Test.** `test_an_unfinished_job_that_may_have_read_undeclared_inputs_is_not_resumed`. It replaces a test that demanded the mixture.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

@@ -10,8 +10,10 @@ A failed Python job that declared no inputs and read none lost its saved rounds,
 
 **Tries that failed.** The first still counted what pandas itself imports. It also searched Lockstep's own modules, which travel with the program and name readers.
 
-**Open.** Any other library still counts, since DuckDB and Polars can read from a string of SQL: `test_gap_a_program_that_declares_nothing_and_reads_nothing_with_another_library_is_resumed`. Adding the comment afterwards makes another job, and the refusal now says that a job must begin with it.
+**Left open.** Any other library still counts, since DuckDB and Polars can read from a string of SQL: `test_gap_a_program_that_declares_nothing_and_reads_nothing_with_another_library_is_resumed`. Adding the comment afterwards makes another job, and the refusal now says that a job must begin with it.
 
 **Tests.** `test_a_program_that_declares_nothing_and_only_makes_tables_is_resumed`. The two after it check that real reads are still refused.
 
 **A later try.** The kernel counts the bytes that a process reads, in C too, so we hoped that a step which reads no input would show none. But DuckDB's `SELECT 1` added about 1,150 bytes to `rchar`, and a query of a small CSV file only 114, of which the measurement itself took about 106. The count cannot tell the two apart.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

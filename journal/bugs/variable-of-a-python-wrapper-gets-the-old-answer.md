@@ -13,3 +13,5 @@ If `LOCKSTEP_PYTHON` was a script that exports a variable, a job was reported as
 **Cost.** That start, and a few kilobytes from Python to its worker in each round.
 
 **Tests.** `test_a_variable_of_the_script_that_starts_python_is_a_part_of_the_job`, `test_what_that_script_sets_anew_at_each_start_is_no_setting`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

@@ -13,3 +13,5 @@ An unchanged Python job was refused if its `LOCKSTEP_PYTHON` script made a varia
 **Cost.** Two more fields in the question.
 
 **Tests.** `test_a_script_may_make_a_variable_of_the_number_of_threads`, `test_a_script_may_make_a_variable_of_the_steps_directory`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

@@ -14,3 +14,5 @@ A Python job was reported as finished after `TZ`, or a variable that a step's co
 
 **Tests.** `test_a_launcher_s_variable_counts_without_a_look_up`, `test_a_variable_that_is_added_to_a_script_counts_without_a_look_up`.
 `test_gap_a_launcher_s_variable_counts_however_a_command_spells_it` shows what is left.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

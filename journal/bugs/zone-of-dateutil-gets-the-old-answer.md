@@ -11,3 +11,5 @@ A job that parsed "12:00 JST" with dateutil was resumed under another `TZ`, and 
 **Cost.** None.
 
 **Test.** `test_the_zone_counts_if_a_program_parses_dates`.
+
+**Since then.** [The caller names the run](../the-caller-names-the-run.md), so no other run's command resumes or reports the job. The checks and tests above that compared its surroundings are gone. What changes within one run is [the program's to keep fixed](../../docs/programs.md#what-a-program-must-see-to-itself).

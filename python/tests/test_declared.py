@@ -84,11 +84,3 @@ def test_a_node_without_the_list_must_have_the_bytes_of_the_files_in_it():
         answer("cd node; exec")
     put("node/v", "7")
     assert answer("cd node; exec") == [7]
-
-
-def test_a_finished_job_is_not_reported_once_its_table_has_an_unfinished_part():
-    put_reader("t")
-    assert run().rows == run().rows == 1
-    put("t/late/_lockstep/0123456789abcdef/log/00000001.json", "{}")
-    with pytest.raises(lockstep.Refused, match="has not finished"):
-        run()

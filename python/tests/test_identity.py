@@ -1,4 +1,4 @@
-"""What makes a job the same job: a command that is run again never reports an answer that may be out of date."""
+"""What makes a job the same job: the same run id resumes or reports it only with the same code and inputs."""
 
 import http.server
 import json
@@ -21,7 +21,7 @@ def put(name, text=""):
 
 
 def run(**flags):
-    return lockstep.run("home/program.py", out="out", workers=1, args=os.getcwd(), progress=False, **flags)
+    return lockstep.run("home/program.py", out="out", workers=1, args=os.getcwd(), progress=False, **{"run_id": "night"} | flags)
 
 
 @pytest.mark.parametrize("url", ["{args}/in", "in/a.txt", "file://{args}/in/", "{args}/i*/*.txt", "**/a.txt", "@{args}/list"])
@@ -59,45 +59,6 @@ def answer(**flags):
     return run(**flags).dataset().to_table()["v"].to_pylist()
 
 
-def test_a_finished_job_is_reported_only_if_its_program_says_what_it_reads():
-    step = "def step(r): r.write({'v': [open('v').read()]})"
-    put("home/program.py", step)
-    put("v", "old")
-    assert answer() == ["old"]
-    put("v", "new")
-    with pytest.raises(lockstep.Refused, match=r"does not say what it reads.*lockstep-input.*--overwrite.*status.*1 row"):
-        run()
-    assert subprocess.run(["lockstep", "status", "--out", "out"], check=False).returncode == 0
-    assert answer(overwrite=True) == ["new"]
-
-
-@pytest.mark.parametrize(
-    "read",
-    ["open(name).read()", "pyarrow.OSFile(name).read().decode()", "subprocess.check_output(['cat', name], text=True)"],
-)
-def test_an_unfinished_job_that_may_have_read_undeclared_inputs_is_not_resumed(read):
-    step = f"def step(r):\n  name = str(r.number)\n  r.write({{'v': [{read}]}})\n  return r.number < 2"
-    put("home/program.py", f"import {'pyarrow' if 'pyarrow' in read else 'subprocess'}\n{step}")
-    put("1", "a")
-    with pytest.raises(lockstep.Failed):
-        run()
-    put("1", "new")
-    put("2", "b")
-    with pytest.raises(lockstep.Refused, match=r"does not say what it reads.*lockstep-input.*--overwrite"):
-        run()
-    assert answer(overwrite=True) == ["new", "b"]
-
-
-def test_an_unfinished_job_that_declares_nothing_is_resumed_if_it_has_read_nothing():
-    step = "def step(r):\n  r.write({'v': [os.stat(str(r.number)).st_size]})\n  return r.number < 2"
-    put("home/program.py", f"import decimal, os, uuid\n{step}")
-    put("1")
-    with pytest.raises(lockstep.Failed):
-        run()
-    put("2")
-    assert answer() == [0, 0]
-
-
 def test_an_input_that_a_module_beside_the_program_declares_counts():
     put("home/program.py", "# lockstep-input:\nimport helper\ndef step(r): pass")
     put("home/helper.py", "# lockstep-input: {args}/v")
@@ -128,10 +89,6 @@ LIBRARIES = {
     "a library's library": (
         f"{SITE}/third.py",
         {"path/rates.py": "from second import v", f"{SITE}/second.py": "def f():\n  import third\n  return third.v\nv = f()"},
-    ),
-    "a name that a library computes": (
-        "path/plugin.py",
-        {f"{SITE}/rates.py": "import importlib\nv, = [importlib.import_module(n).v for n in ['plugin']]"},
     ),
     "a neighbour of the program that a library imports": ("home/settings.py", {"path/rates.py": "from settings import v"}),
     "a part of a namespace": (f"{SITE}/space/b.py", {"path/space/a.py": "", "path/rates.py": "from space.b import v"}),
@@ -387,12 +344,11 @@ def function(start_s3, monkeypatch):
             if self.headers.get("X-Amz-Invocation-Type") == "Event":
                 payloads.append(payload)
                 settings = {"AWS_LAMBDA_RUNTIME_API": address, "LOCKSTEP_PACKAGES": str(os.path.exists("deployed"))}
-                settings |= configuration.get("Environment", {}).get("Variables", {})
                 workers.append(subprocess.Popen(["lockstep"], env=os.environ | settings))
             self.answer(202)
 
     def submit(out):
-        flags = {"lambda": "function", "advertise": "127.0.0.1", "lifetime": "5m"}
+        flags = {"lambda": "function", "advertise": "127.0.0.1", "lifetime": "5m", "run_id": "night"}
         return lockstep.run("home/program.py", out=f"s3://test/{out}", workers=1, progress=False, **flags)
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Function) as server:
@@ -418,19 +374,7 @@ def test_a_function_s_code_stands_for_its_libraries(function):
         submit("a")
     configuration.clear()
     submit("b")
-    with pytest.raises(lockstep.Refused, match="GetFunctionConfiguration"):
-        submit("b")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no worker can be asked on Lambda")
-def test_gap_a_function_s_variable_is_a_part_of_the_job(function):
-    submit, configuration = function
-    put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['DEPTH']]})")
-    configuration["Environment"] = {"Variables": {"DEPTH": "1"}}
-    submit("a")
-    configuration["Environment"] = {"Variables": {"DEPTH": "2"}}
-    with pytest.raises(lockstep.Refused):
-        submit("a")
+    assert submit("b").report["already_finished"]
 
 
 def test_a_job_outlasts_a_refused_question_about_its_function(function):

@@ -222,31 +222,12 @@ def test_services_listen_only_from_the_first_port_on_and_no_row_passes_the_coord
     os.mkdir("home")
     pathlib.Path("home/program.py").write_text(SHUFFLES_AND_WAITS)
     flags = ["--out", "out", "--workers", "2", "--memory", "1GiB", "--first-port", str(min(ports))]
-    silent = f">/dev/null 2>&1 {START}"
-    # The second command finds the job finished, and waits for a node to tell of its libraries.
-    for launcher in silent, f"touch waiting; until test -e go; do sleep 0.01; done; {silent}":
-        job = command("run", "home/program.py", *flags, "--launcher", launcher)
-        try:
-            until(lambda: os.path.exists("waiting") and len(open_ports()) >= 4)  # Three are kept for later coordinators.
-            assert open_ports() <= ports
-            counts = dict(line.split(":") for line in pathlib.Path(f"/proc/{pids('coordinator')[0]}/io").read_text().splitlines())
-            assert int(counts["wchar"]) < 1 << 20
-        finally:
-            pathlib.Path("go").touch()
-        assert job.wait(300) == 0
-        os.remove("waiting")
-        os.remove("go")
-
-
-def test_a_silent_launcher_s_nodes_are_compared_under_first_port_too(ports):
-    os.mkdir("home")
-    pathlib.Path("home/program.py").write_text("# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['DEPTH']]})")
-
-    def run(depth):
-        silent = f"DEPTH={depth} >/dev/null 2>&1 {START}"
-        lockstep.run("home/program.py", out="out", workers=1, launcher=silent, first_port=min(ports), progress=False)
-
-    run(1)
-    run(1)
-    with pytest.raises(lockstep.Refused, match="DEPTH was changed"):
-        run(2)
+    job = command("run", "home/program.py", *flags, "--launcher", f">/dev/null 2>&1 {START}")
+    try:
+        until(lambda: os.path.exists("waiting") and len(open_ports()) >= 4)  # Three are kept for later coordinators.
+        assert open_ports() <= ports
+        counts = dict(line.split(":") for line in pathlib.Path(f"/proc/{pids('coordinator')[0]}/io").read_text().splitlines())
+        assert int(counts["wchar"]) < 1 << 20
+    finally:
+        pathlib.Path("go").touch()
+    assert job.wait(300) == 0

@@ -18,5 +18,5 @@ def test_an_input_behind_links_is_one_job_from_a_shell_and_from_a_scheduler(name
     monkeypatch.chdir("link")
     for pwd in str(tmp_path / "link"), "":
         monkeypatch.setenv("PWD", pwd)
-        result = lockstep.run("program.py", out="out", workers=1, no_namespaces=True, progress=False)
+        result = lockstep.run("program.py", out="out", workers=1, no_namespaces=True, progress=False, run_id="night")
         assert sorted(result.dataset().to_table()["k"].to_pylist()) == list(range(100))

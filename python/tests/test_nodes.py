@@ -16,7 +16,7 @@ def step(r): r.write({"v": [sum(int(open(name).read()) for name in glob.glob("da
 
 
 def answer(launcher, workers=1, **flags):
-    flags |= {"launcher": launcher, "advertise": "127.0.0.1", "progress": False}
+    flags |= {"launcher": launcher, "advertise": "127.0.0.1", "progress": False, "run_id": "night"}
     return lockstep.run("home/program.py", out="out", workers=workers, **flags).dataset().to_table()["v"].to_pylist()
 
 
@@ -57,24 +57,24 @@ def test_a_job_fails_if_its_nodes_have_different_libraries():
         answer(TWO_NODES, workers=2)
 
 
-def test_a_launcher_is_asked_whether_its_libraries_have_changed():
-    put_libraries(a=1, b=1)
-    assert answer(TWO_NODES, workers=2) == answer(TWO_NODES, workers=2) == [1, 1]
-    put_libraries(a=22, b=22)
-    with pytest.raises(lockstep.Refused, match="the library rates was changed"):
-        answer(TWO_NODES, workers=2)
-    assert answer(TWO_NODES, workers=2, overwrite=True) == [22, 22]
+def test_a_resumed_job_fails_if_its_nodes_have_got_other_libraries():
+    put_libraries(a=1)
+    put("home/program.py", "import os, rates\ndef step(r): return r.number == 1 or not os.stat('go')")
+    with pytest.raises(lockstep.Failed, match="FileNotFoundError"):
+        answer("PYTHONPATH=$PWD/a exec")
+    put("a/rates.py", "v = 22")
+    put("go")
+    with pytest.raises(lockstep.Failed, match="another rates than earlier rounds had") as caught:
+        answer("PYTHONPATH=$PWD/a exec")
+    assert caught.value.report["rounds_saved"] == 1
 
 
-@pytest.mark.parametrize(("start", "here"), [("exec", 1), ("setsid -f", 333)])
-def test_a_launcher_that_passes_on_no_output_tells_of_its_libraries(monkeypatch, start, here):
-    put_libraries(here=here, node=1)
-    monkeypatch.setenv("PYTHONPATH", os.path.abspath("here"))
-    silent = f"PYTHONPATH=$PWD/node >/dev/null 2>&1 {start}"
-    assert answer(silent) == answer(silent) == [1]
-    put_libraries(node=22)
-    with pytest.raises(lockstep.Refused, match="the library rates was changed"):
-        answer(silent)
+def test_a_finished_job_is_reported_while_no_node_answers():
+    put("home/program.py", "def step(r): r.write({'v': [1]})")
+    launcher = "test ! -e down && exec"
+    answer(launcher, workers=2)
+    put("down")
+    assert answer(launcher, workers=2) == answer(launcher, workers=2, concurrency=1) == [1, 1]
 
 
 def test_a_job_fails_if_its_nodes_have_different_pythons():
@@ -84,48 +84,6 @@ def test_a_job_fails_if_its_nodes_have_different_pythons():
         put(f"{node}/sitecustomize.py", "import sys\nsys.version += __file__.split('/')[-2]")
     with pytest.raises(lockstep.Failed, match="another version of Python"):
         answer(TWO_NODES, workers=2)
-
-
-def test_a_variable_in_which_workers_differ_is_no_setting():
-    put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['TASK']]})")
-    assert answer("TASK=$$ exec", workers=2) == answer("TASK=$$ exec", workers=2)
-
-
-def test_a_finished_job_s_command_says_that_it_cannot_tell_while_no_node_answers():
-    put("home/program.py", "# lockstep-input:\ndef step(r): r.write({'v': [1]})")
-    launcher = "test ! -e down && exec"
-    answer(launcher)
-    put("down")
-    with pytest.raises(lockstep.Error, match="output is untouched, but this command cannot tell"):
-        answer(launcher)
-    os.remove("down")
-    assert answer(launcher) == [1]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is taken for a task's number")
-def test_gap_a_variable_in_which_workers_differ_is_a_part_of_the_job():
-    put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['COPY'][:3]]})")
-    assert answer("COPY=old/$$ exec", workers=2) == ["old", "old"]
-    with pytest.raises(lockstep.Refused):
-        answer("COPY=new/$$ exec", workers=2)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a node knows whether its libraries have changed")
-def test_gap_a_finished_job_is_reported_while_no_node_answers():
-    put("home/program.py", "# lockstep-input:\ndef step(r): r.write({'v': [1]})")
-    launcher = "test ! -e down && exec"
-    answer(launcher)
-    put("down")
-    try:
-        assert answer(launcher) == [1]
-    except lockstep.Failed as failure:
-        pytest.fail(str(failure))
-
-
-@pytest.mark.parametrize("launcher", ["sleep 600 & env", 'logged() { "$@" >>log 2>&1; false; }; logged'])
-def test_a_node_s_answer_counts_however_its_launcher_ends(launcher):
-    put("home/program.py", "# lockstep-input:\ndef step(r): r.write({'v': [1]})")
-    assert answer("exec") == answer(launcher, round_timeout="2m") == [1]
 
 
 def test_a_job_s_own_services_take_none_of_a_daemon_s_settings(monkeypatch):

@@ -24,7 +24,9 @@ ALLELES = pathlib.Path(__file__).parents[2] / "examples/alleles/alleles.py"
 def run(text, table, **flags):
     head = "# lockstep-input: {args}\nimport pathlib, pytest, pyarrow as pa, pyarrow.parquet as pq\n"
     pathlib.Path("program.py").write_text(head + textwrap.dedent(text))
-    return lockstep.run("program.py", **{"args": str(table), "out": "out", "workers": 3, "progress": False} | flags)
+    return lockstep.run(
+        "program.py", **{"args": str(table), "out": "out", "workers": 3, "progress": False, "run_id": "night"} | flags
+    )
 
 
 def write(path, table, **options):

@@ -33,7 +33,7 @@ def put(name, text):
 
 
 def run():
-    return lockstep.run("home/program.py", out="out", workers=1, progress=False)
+    return lockstep.run("home/program.py", out="out", workers=1, progress=False, run_id="night")
 
 
 @pytest.mark.parametrize("way", WAYS)

@@ -58,7 +58,7 @@ func TestOnlyWhatCannotPassRefusesAJob(t *testing.T) {
 		store.ErrNotFound: lockstep.Refused,
 	} {
 		for place, workers := range map[string]int{"listing": 1, "plan 0": 1, "forecast": 0} {
-			job := lockstep.Job{Program: failingAt(place, cause), Workers: workers, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+			job := lockstep.Job{Program: failingAt(place, cause), Workers: workers, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 			result, err := lockstep.Run(t.Context(), job)
 			expectEnd(t, place, want, result, err)
 			if place == "forecast" {
@@ -71,7 +71,7 @@ func TestOnlyWhatCannotPassRefusesAJob(t *testing.T) {
 
 func TestAJobThatHasSavedARoundIsNotRefused(t *testing.T) {
 	t.Parallel()
-	job := lockstep.Job{Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	job := lockstep.Job{Workers: 1, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 	run := func(place string, cause error, want lockstep.Status) {
 		job.Program = failingAt(place, cause)
 		result, err := lockstep.Run(t.Context(), job)
@@ -85,7 +85,7 @@ func TestAJobThatHasSavedARoundIsNotRefused(t *testing.T) {
 func TestAJobThatIsRefusedAfterItsClaimLeavesTheEarlierOneAsItWas(t *testing.T) {
 	t.Parallel()
 	for _, place := range []string{"plan 2", ""} {
-		job := lockstep.Job{Program: failingAt(place, os.ErrInvalid), Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+		job := lockstep.Job{Program: failingAt(place, os.ErrInvalid), Workers: 1, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 		_, _ = lockstep.Run(t.Context(), job)
 		another := job
 		another.Program, another.Args, another.Overwrite = failingAt("plan 1", os.ErrInvalid), []byte("another"), true
@@ -101,7 +101,7 @@ func TestAJobThatIsRefusedAfterItsClaimLeavesTheEarlierOneAsItWas(t *testing.T) 
 
 func TestARunningJobGoesOnIfAnOverwriteIsRefused(t *testing.T) {
 	t.Parallel()
-	job := lockstep.Job{Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	job := lockstep.Job{Workers: 1, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 	another := job
 	another.Program, another.Args, another.Overwrite = failingAt("plan 1", os.ErrInvalid), []byte("another"), true
 	another.Platform = &lockstep.InProcess{}
@@ -141,7 +141,7 @@ func (w watcher) Write(p []byte) (int, error) {
 func TestAJobInProcessGoesOnIfAnOverwriteIsRefusedAfterItsWorkersHaveGone(t *testing.T) {
 	t.Parallel()
 	dismissed, ended := make(chan struct{}), make(chan struct{})
-	job := lockstep.Job{Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	job := lockstep.Job{Workers: 1, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 	another := job
 	another.Args, another.Overwrite, another.Platform = []byte("another"), true, &lockstep.InProcess{}
 	job.Events = watcher{"waiting for a later job", sync.OnceFunc(func() { close(dismissed) })}
@@ -170,7 +170,7 @@ func TestAJobInProcessGoesOnIfAnOverwriteIsRefusedAfterItsWorkersHaveGone(t *tes
 
 func TestAJobKeepsItsRoundsThroughTwoRefusalsThatOverlap(t *testing.T) {
 	t.Parallel()
-	job := lockstep.Job{Program: failingAt("plan 2", os.ErrInvalid), Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	job := lockstep.Job{Program: failingAt("plan 2", os.ErrInvalid), Workers: 1, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 	_, _ = lockstep.Run(t.Context(), job)
 	overwrite := func(name string, meanwhile func()) {
 		result, err := lockstep.Run(t.Context(), lockstep.Job{
@@ -195,7 +195,7 @@ func TestAJobKeepsItsRoundsThroughTwoRefusalsThatOverlap(t *testing.T) {
 
 func TestAFinishedJobHasSucceededWhateverEndsItsCommand(t *testing.T) {
 	t.Parallel()
-	job := lockstep.Job{Program: failingAt("", nil), Workers: 2, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	job := lockstep.Job{Program: failingAt("", nil), Workers: 2, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 	interrupted, cancel := context.WithCancel(t.Context())
 	cancel()
 	run := func(ctx context.Context, what string, want lockstep.Status, change func(*lockstep.Job)) {
@@ -216,7 +216,7 @@ func TestAFinishedJobHasSucceededWhateverEndsItsCommand(t *testing.T) {
 
 func TestAFinishedJobHasSucceededThoughItIsInterruptedAndItsInputsAreSlowToList(t *testing.T) {
 	t.Parallel()
-	job := lockstep.Job{Program: failingAt("", nil), Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	job := lockstep.Job{Program: failingAt("", nil), Workers: 1, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 	result, err := lockstep.Run(t.Context(), job)
 	expectEnd(t, "the first run", lockstep.Succeeded, result, err)
 

@@ -149,7 +149,7 @@ func TestMoreWorkersThanTheQuotaAllowsAreRefused(t *testing.T) {
 // needing returns a job in this process that has three rounds and needs so many
 // ranks. Its step fails the job in round failIn.
 func needing(ranks int, out string, failIn int) lockstep.Job {
-	return lockstep.Job{Out: out, Platform: new(lockstep.InProcess), Program: lockstep.Program{
+	return lockstep.Job{Out: out, RunID: "night", Platform: new(lockstep.InProcess), Program: lockstep.Program{
 		Name: "needing", Inputs: lockstep.NoInputs, Plan: rounds(3),
 		Step: func(ctx context.Context, r *lockstep.Round) error {
 			if r.Number() == failIn {

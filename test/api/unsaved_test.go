@@ -13,7 +13,7 @@ import (
 
 func TestAResumedJobFirstRemovesWhatItHadNotSaved(t *testing.T) {
 	t.Parallel()
-	job := lockstep.Job{Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	job := lockstep.Job{Workers: 1, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 	var firstRounds atomic.Int32
 	step := func(ctx context.Context, r *lockstep.Round) error {
 		if r.Number() == 1 {
@@ -46,7 +46,7 @@ func TestAResumedJobFirstRemovesWhatItHadNotSaved(t *testing.T) {
 
 func TestAnAttemptThatIsGivenUpFreesItsRoomWhileTheJobRuns(t *testing.T) {
 	t.Parallel()
-	job := lockstep.Job{Program: failingAt("", nil), Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	job := lockstep.Job{Program: failingAt("", nil), Workers: 1, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 	var gaveUp atomic.Bool
 	var staged atomic.Int64
 	job.Program.Step = func(ctx context.Context, r *lockstep.Round) error {
@@ -75,7 +75,7 @@ func TestAnAttemptThatIsGivenUpFreesItsRoomWhileTheJobRuns(t *testing.T) {
 
 func TestAnUnfinishedJobKeepsRoomToBeResumed(t *testing.T) {
 	t.Parallel()
-	job := lockstep.Job{Workers: 1, Out: t.TempDir(), Platform: &lockstep.InProcess{}}
+	job := lockstep.Job{Workers: 1, Out: t.TempDir(), RunID: "night", Platform: &lockstep.InProcess{}}
 	for _, failsAt := range []string{"plan 2", "plan 2", ""} {
 		job.Program = failingAt(failsAt, os.ErrInvalid)
 		_, err := lockstep.Run(t.Context(), job)

@@ -241,7 +241,7 @@ func TestAnEditedProgramIsNotReportedAsFinished(t *testing.T) {
 	t.Parallel()
 	module, out := copyOfPrimes(t), t.TempDir()
 	run := func(more ...string) command.Result {
-		return command.Run(t, []string{"GOFLAGS=-mod=mod"}, append([]string{"run", module, "--out", out, "--workers", "1"}, more...)...)
+		return command.Run(t, []string{"GOFLAGS=-mod=mod"}, append([]string{"run", module, "--out", out, "--workers", "1", "--run-id", "night"}, more...)...)
 	}
 	expect(t, run(), 0)
 	// Go would stamp the executable with the state of the repository, which is no edit.
@@ -264,7 +264,7 @@ func TestAnUneditedProgramIsTheSameJobFromAnotherDirectory(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
 	for _, said := range []string{"1 row in 1 file", "finished already"} {
-		expect(t, command.Run(t, []string{"GOFLAGS=-mod=mod"}, "run", copyOfPrimes(t), "--out", out, "--workers", "1"), 0, said)
+		expect(t, command.Run(t, []string{"GOFLAGS=-mod=mod"}, "run", copyOfPrimes(t), "--out", out, "--workers", "1", "--run-id", "night"), 0, said)
 	}
 }
 
@@ -273,7 +273,7 @@ func TestAProgramThatIsBuiltInAnotherWayIsAnotherJob(t *testing.T) {
 	module, out := copyOfPrimes(t), t.TempDir()
 	os.WriteFile(module+"/setting.go", []byte("package main\n\nvar setting string\n"), 0o666)
 	run := func(flag string) command.Result {
-		return command.Run(t, []string{"GOFLAGS=-mod=mod " + flag}, "run", module, "--out", out, "--workers", "1")
+		return command.Run(t, []string{"GOFLAGS=-mod=mod " + flag}, "run", module, "--out", out, "--workers", "1", "--run-id", "night")
 	}
 	expect(t, run("-ldflags=other=-X=main.setting=1"), 0, "1 row in 1 file")
 	expect(t, run("-ldflags=all=-X=main.setting=1"), 2, "the program was changed")
@@ -289,7 +289,7 @@ func TestAWrapperStandsForTheProgramThatItStarts(t *testing.T) {
 		if text, err := prepare.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, text)
 		}
-		return command.Run(t, nil, append([]string{"run", module + "/wrapper", "--out", out, "--workers", "1"}, more...)...)
+		return command.Run(t, nil, append([]string{"run", module + "/wrapper", "--out", out, "--workers", "1", "--run-id", "night"}, more...)...)
 	}
 	expect(t, run(":"), 0, "1 row in 1 file")
 	expect(t, run("sed -i s/1_000_000/100/ main.go"), 2, "the program was changed")

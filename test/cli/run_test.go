@@ -16,7 +16,7 @@ func TestRunUsesEveryFieldOfAGoProgram(t *testing.T) {
 		t.Fatalf("%v: %s", err, text)
 	}
 	run := func(args string, more ...string) command.Result {
-		return command.Run(t, nil, append([]string{"run", program, "--args", args, "--out", out, "--workers", "3"}, more...)...)
+		return command.Run(t, nil, append([]string{"run", program, "--args", args, "--out", out, "--workers", "3", "--run-id", "night"}, more...)...)
 	}
 	expect(t, run("yes", "--concurrency", "2"), 0, "allows only 2", "checking for 2 ranks")
 	expect(t, run("no\xff", "--overwrite"), 2, "wrong arguments")
@@ -44,7 +44,7 @@ func TestRunWritesNoFileOfItsOwnOverAProgramsInput(t *testing.T) {
 		}
 	}
 	run := func(more ...string) command.Result {
-		return command.Run(t, nil, append([]string{"run", dir + "/p.py", "--args", dir, "--out", dir + "/out", "--workers", "1"}, more...)...)
+		return command.Run(t, nil, append([]string{"run", dir + "/p.py", "--args", dir, "--out", dir + "/out", "--workers", "1", "--run-id", "night"}, more...)...)
 	}
 	files["data/new.json"] = ""
 	for name, text := range files {

@@ -55,6 +55,23 @@ func TestAnInputThatIsRewrittenWithItsSizeAndTimeMakesAnotherJob(t *testing.T) {
 	})
 }
 
+func TestOnlyTheSameRunIDReportsAJoinOfAFileWithoutAnETag(t *testing.T) {
+	onBothStores(t, func(c tableTrial) {
+		c.put("a.parquet", "i AS k")
+		_, out := c.joins(c.at(""), "SELECT k FROM range(50) t(k)", "--run-id", "monday")
+		for _, id := range []string{"monday", "tuesday", ""} {
+			switch again := c.join(c.at(""), out, "--run-id", id); {
+			case c.server == nil || id == "monday":
+				c.mentions(again.Stdout, "finished already")
+			case again.Status != 2:
+				c.Errorf("want a refusal from %s", again)
+			default:
+				c.mentions(again.Stderr, "an input has no ETag: give --run-id monday")
+			}
+		}
+	})
+}
+
 func TestACopyOfAFileIsRefusedUnlessItIsNamed(t *testing.T) {
 	c := newTableTrial(t, false)
 	const original = "d/a.snappy.parquet"

@@ -68,7 +68,7 @@ func (j job) env() []string {
 	if j.server == nil {
 		return nil
 	}
-	return s3server.Env(j.server.Endpoint)
+	return append(s3server.Env(j.server.Endpoint), "LOCKSTEP_RUN_ID=night") // The tables are written behind its back, and so have no ETags.
 }
 
 func (j job) args(verb string, flags ...string) []string {

@@ -99,7 +99,7 @@ func try(t *testing.T, seed int, aim route) map[pair]bool {
 		rounds: 14, stops: 2, losses: 2, shortages: 5,
 	}
 	program, args := j.program(dir)
-	run := lockstep.Job{Args: args, Out: f.out, Workers: j.ranks, Memory: j.memory, Events: p}
+	run := lockstep.Job{Args: args, Out: f.out, RunID: "night", Workers: j.ranks, Memory: j.memory, Events: p}
 	result, err := finish(t.Context(), random, run, p.watch(program), f)
 	if err == nil {
 		err = duck.Session(func(db *sql.DB) error { return j.check(db, dir, p.inOrder, result) })

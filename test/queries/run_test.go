@@ -197,7 +197,7 @@ func TestAQueryThatIsStoppedAfterEachRoundIsResumed(t *testing.T) {
 	withTables(t, small, func(j judge) {
 		q := queries.Query{Text: "SELECT k, count(DISTINCT s), sum(u.a) FROM t FULL JOIN u USING (k) GROUP BY k ORDER BY k", Ordered: true}
 		args := query.Args{SQL: q.Text, Tables: map[string]query.Table{"t": {URL: j.files["t"]}, "u": {List: []string{j.files["u"]}}}}
-		job := lockstep.Job{Out: t.TempDir(), Workers: 2, Platform: new(lockstep.InProcess)}
+		job := lockstep.Job{Out: t.TempDir(), RunID: "night", Workers: 2, Platform: new(lockstep.InProcess)}
 		planned, err := query.DryRun(t.Context(), args, job)
 		if written, _ := os.ReadDir(job.Out); err != nil || planned.Estimate == nil || len(written) > 0 {
 			t.Fatalf("the dry run estimated %v, wrote %v, and ended with %v", planned.Estimate, written, err)

@@ -251,6 +251,9 @@ func (d *Data) NewJobAt(name, location string, onS3 bool, flags ...string) (*Job
 			return nil, errors.Join(err, j.requests.Close())
 		}
 		url, j.env = s3URL, s3server.Env(j.Proxy.Endpoint)
+		if d.gen == nil { // DuckDB wrote the tables behind the server's back, so they have no ETags.
+			j.env = append(j.env, "LOCKSTEP_RUN_ID=night")
+		}
 	}
 	left, right := url(d.name+"/variants"), url(d.name+"/samples")
 	work := append([]string{"join", "--left", left, "--right", right}, d.join().Flags()...)

@@ -3,7 +3,6 @@
 package function
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -43,12 +42,6 @@ type Platform interface {
 	Memory() int64
 	// Crash is as in package launch, if the worker is one of this platform's.
 	Crash(job string, worker wire.Incarnation) (crash string, known bool)
-}
-
-// Elsewhere is a Platform whose workers may have other libraries than this process.
-type Elsewhere interface {
-	// Inquire has one of its machines reply to the coordinator. It returns when ctx ends, or none can.
-	Inquire(context.Context, launch.Inquiry)
 }
 
 // Invoker answers Invoke for one function, and the questions about its size, its quota and its crashes. A synchronous
@@ -93,14 +86,6 @@ func Invoker(name string, platform Platform) http.Handler {
 		}
 		_ = json.NewEncoder(w).Encode(answer)
 	})
-	mux.HandleFunc("POST "+launch.VersionsPath, func(w http.ResponseWriter, r *http.Request) {
-		var q launch.Inquiry
-		var answer library.Versions
-		if text, err := io.ReadAll(r.Body); err == nil && json.Unmarshal(text, &q) == nil {
-			answer, _ = versions(r.Context(), platform, q) // Null is no answer.
-		}
-		_ = json.NewEncoder(w).Encode(answer)
-	})
 	mux.HandleFunc("GET /2016-08-19/account-settings", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]map[string]int{"AccountLimit": {"ConcurrentExecutions": platform.Quota()}})
 	})
@@ -113,14 +98,6 @@ func Invoker(name string, platform Platform) http.Handler {
 		_, _ = io.WriteString(w, crash)
 	})
 	return mux
-}
-
-func versions(ctx context.Context, platform Platform, q launch.Inquiry) (library.Versions, error) {
-	if workers, are := platform.(Elsewhere); are {
-		workers.Inquire(ctx, q)
-		return nil, ctx.Err()
-	}
-	return q.Answer(ctx)
 }
 
 func refuse(w http.ResponseWriter, status int, kind, message string) {

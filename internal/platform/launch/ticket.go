@@ -19,8 +19,6 @@ type Ticket struct {
 	Payload json.RawMessage `json:"payload"`
 	// Lifetime counts from the worker's start, however long it has been queued.
 	Lifetime time.Duration `json:"lifetime"`
-	// Inquiry, if set, is all that the process is started for.
-	Inquiry *Inquiry `json:"inquiry,omitempty"`
 }
 
 // Encode returns one word, with no comma or quote for a scheduler to trip over.

@@ -23,7 +23,6 @@ import (
 	"lockstep/internal/location"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"
-	"lockstep/internal/python/library"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
 	"lockstep/internal/spool"
@@ -189,7 +188,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		return nil, fmt.Errorf("%w named %q", errNoProgram, config.Program)
 	}
 	config.WithholdArgs, config.Version, config.Elastic = programs[i].OnlyPlanReadsArgs, programs[i].Version, programs[i].Elastic
-	config.Outdated = programs[i].Outdated
+	config.Pinned = programs[i].Pinned
 	launcher, err := launch.New(ctx, config.Platform, authority)
 	if err != nil {
 		return nil, err
@@ -204,15 +203,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan,
 	}
 	spareMemory(&c)
-	return c.Run(library.WithWorkers(ctx, func(ctx context.Context, q library.Question) []library.Versions {
-		// It gives up before the job does, which could not say what it was waiting for.
-		ctx, cancel := context.WithTimeout(ctx, config.WithDefaults().RoundTimeout/4*3)
-		defer cancel()
-		if config.Platform.Scheduled {
-			return launcher.AskNode(ctx, q, authority, listener.(*net.TCPListener), c.Address)
-		}
-		return launcher.Versions(ctx, launch.Inquiry{Question: q})
-	}))
+	return c.Run(ctx)
 }
 
 // spareMemory has garbage collected sooner in a job of many files. What is known of those would otherwise take twice its size.

@@ -34,11 +34,12 @@ type Program struct {
 	OnlyPlanReadsArgs bool
 	// Off by default: see lockstep.Program.Elastic.
 	Elastic bool
+	// Pinned is as in location.Submission.
+	Pinned bool
 
 	Name, Version string
 	Step          worker.Step
 	Inputs        func(context.Context, coordinator.Config) ([]joblog.Input, error)
-	Outdated      coordinator.Outdated
 	Ahead         func(coordinator.Config) []store.Object
 	Plan          coordinator.Planner
 }

@@ -48,9 +48,6 @@ func work(programs []Program, own build.ID) int {
 				"or by --launcher, whose command must pass on %s or its standard input.\n", launch.RuntimeVariable, launch.TicketVariable)
 			return exitUsage
 		}
-		if ticket.Inquiry != nil {
-			return answer(ticket)
-		}
 		spooled := spool.New(events, spool.Patience) // The job's command reads them, and may be stopped.
 		defer func() { _ = spooled.Close(context.Background()) }()
 		serve, events = ticket.Serve, spooled
@@ -85,14 +82,6 @@ func work(programs []Program, own build.ID) int {
 		}
 		return nil
 	})
-	return 0
-}
-
-func answer(ticket launch.Ticket) int {
-	if err := ticket.Inquiry.Reply(context.Background()); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		return exitUnfit
-	}
 	return 0
 }
 

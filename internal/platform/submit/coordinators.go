@@ -116,6 +116,7 @@ type supervisor struct {
 	silentFor int         // ticks since any of them wrote an event
 	epoch     wire.Epoch  // the highest that any of them has held
 	saved     event.Event // the last event that named the job and its saved rounds
+	runID     string      // the job's, if it needs one
 	committed bool
 	published *report.Report // as a coordinator gave it once _SUCCESS was there
 	// A coordinator that runs a round has no output yet, and withdraws any that an earlier one has published.
@@ -169,6 +170,7 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 // withUsage completes a report that was made from the log, or by somebody who could not even read that.
 func (s *supervisor) withUsage(r *report.Report) *report.Report {
 	r.RaiseTo(s.job.Config.Used)
+	r.RunID = cmp.Or(r.RunID, s.runID)
 	if r.Status == report.Failed {
 		admitted := 0 // Progress is told only now and then.
 		for _, n := range s.job.Config.Admissions {
@@ -334,7 +336,7 @@ func (s *supervisor) onEvent(from *coordinatorProcess, e event.Event) *report.Re
 	from.hasWritten, s.silentFor = true, 0
 	switch e.Kind {
 	case event.TookOver:
-		from.epoch, s.epoch = e.Epoch, max(s.epoch, e.Epoch)
+		from.epoch, s.epoch, s.runID = e.Epoch, max(s.epoch, e.Epoch), e.RunID
 		s.job.Config.Began = cmp.Or(s.job.Config.Began, time.Now())
 		if s.storeFailure = ""; e.Round > s.saved.Round { // The log has a save that we never heard of.
 			s.lostAt, s.roundAt = time.Time{}, time.Time{}

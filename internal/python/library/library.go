@@ -53,7 +53,7 @@ func (s Set) Hash() string { return store.Hash(fmt.Append(nil, s.Python, s.Versi
 
 // Find returns what a program may import, and what that may import in turn.
 func Find(ctx context.Context, p Program) (Set, error) {
-	python, err := startLocator(ctx, p.Home, "", 1)
+	python, err := startLocator(ctx, p.Home)
 	if err != nil {
 		return Set{}, err
 	}

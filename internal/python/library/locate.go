@@ -20,16 +20,15 @@ func Interpreter() string { return cmp.Or(os.Getenv(Variable), "python3") }
 
 // A locator is a Python that runs _locate.py.
 type locator struct {
-	// Version and Environ are what it says first.
+	// Version is what it says first.
 	Version string
-	Environ Environ
 
 	questions *json.Encoder
 	answers   *json.Decoder
 	stop      func()
 }
 
-func startLocator(ctx context.Context, home, directory string, threads int) (*locator, error) {
+func startLocator(ctx context.Context, home string) (*locator, error) {
 	answers, theirs, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -38,10 +37,6 @@ func startLocator(ctx context.Context, home, directory string, threads int) (*lo
 	ctx, kill := context.WithCancel(ctx)
 	cmd := exec.CommandContext(ctx, Interpreter(), "-B", "-P", "-c", string(script), home)
 	cmd.ExtraFiles, cmd.Stderr = []*os.File{theirs}, os.Stderr
-	cmd.Env = append(Defaults(threads), os.Environ()...)
-	if _, err := os.Stat(directory); err == nil { // A step does without it too.
-		cmd.Dir = directory
-	}
 	questions, err := cmd.StdinPipe()
 	if err == nil {
 		err = cmd.Start()

@@ -38,6 +38,7 @@ type Progress struct {
 	last      report.Progress
 	logged    time.Time
 	incidents int
+	runID     string // once it has been shown
 	// The rate is measured from the first progress that has rows, so that it
 	// counts neither the start nor the rows of an earlier run.
 	since     time.Time
@@ -79,6 +80,10 @@ func (p *Progress) Show(e event.Event) {
 	case event.RolledBack:
 		p.log(fmt.Sprintf("going back to round %d: %s", e.Round, e.Reason))
 	case event.TookOver:
+		if e.RunID != p.runID {
+			p.runID = e.RunID
+			p.log("if this job stops, the same command with " + report.RunIDFlag(e.RunID) + " resumes it")
+		}
 		if e.Entry > 1 {
 			p.log("carrying on from the log, with " + Count(int64(e.Round), "round") + " saved")
 		}

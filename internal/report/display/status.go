@@ -13,11 +13,14 @@ func Status(w io.Writer, s *report.Snapshot) {
 		fmt.Fprintf(w, "%-9s"+format+"\n", append([]any{name}, args...)...)
 	}
 	line("job", "%s: %s on %s", s.Job, s.Program, Count(int64(s.Workers), "worker"))
+	if s.RunID != "" {
+		line("run id", "%s", s.RunID)
+	}
 	switch {
 	case s.Status == report.Succeeded:
 		line("status", "succeeded: the output is committed")
 	case s.Status == report.Unfinished && s.Reason == "":
-		line("status", "unfinished: if its coordinator at %s has stopped, the same command resumes it", s.Coordinator)
+		line("status", "unfinished: if its coordinator at %s has stopped, %s resumes it", s.Coordinator, SameCommand(s.Report))
 	default:
 		line("status", "%s: %s", s.Status, s.Reason)
 	}
@@ -33,4 +36,12 @@ func Status(w io.Writer, s *report.Snapshot) {
 	} else {
 		line("staged", "%s", output(s.Report))
 	}
+}
+
+// SameCommand returns the words for a command that resumes a job.
+func SameCommand(r *report.Report) string {
+	if r.RunID == "" {
+		return "the same command"
+	}
+	return "the same command with " + report.RunIDFlag(r.RunID)
 }

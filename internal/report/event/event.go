@@ -19,7 +19,7 @@ type Kind string
 // What a coordinator records. Rank and Incarnation are those of the worker
 // concerned, and Epoch is the coordinator's own.
 const (
-	TookOver   Kind = "took_over"   // Entry fenced all earlier coordinators; Round is the last one saved
+	TookOver   Kind = "took_over"   // Entry fenced all earlier coordinators; Round is the last one saved, and RunID the job's, if it needs one
 	Launched   Kind = "launched"    // the platform was asked for a worker, or with no Rank for a spare
 	Throttled  Kind = "throttled"   // a rank's worker has to wait for a place in the platform's quota
 	Admitted   Kind = "admitted"    // a worker got a new incarnation
@@ -80,6 +80,7 @@ type Event struct {
 	Peer       *wire.Peer      `json:"peer,omitempty"`
 	Stamp      *wire.Attempt   `json:"stamp,omitempty"`
 	Checkpoint []Object        `json:"checkpoint,omitempty"`
+	RunID      string          `json:"run_id,omitempty"`
 	Reason     string          `json:"reason,omitempty"`
 	Detail     json.RawMessage `json:"detail,omitempty"`
 }

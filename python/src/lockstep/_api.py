@@ -35,6 +35,7 @@ Flag: TypeAlias = Location | float | Sequence[str] | None
 Observer: TypeAlias = Callable[[Table, Callable[[], str]], str]
 
 EXIT_REFUSED = 2
+LONGEST_RUN_ID = 250  # characters, which fit the command's 1,000 bytes
 
 
 @dataclass(frozen=True)
@@ -162,6 +163,7 @@ def run(
     out: Location,
     workers: int,
     args: str = "",
+    run_id: str | None = None,
     # Off by default: see Job.Overwrite in job.go.
     overwrite: bool = False,
     progress: bool = True,
@@ -170,9 +172,11 @@ def run(
 ) -> Result:
     """Runs a Python file that has a function `step(r)`, or a Go program, on so many ranks.
 
-    Other keywords, exceptions and resuming are as for `join`. If a step raises an exception, Failed has its traceback.
+    Only a call with the same `run_id`, such as a night's date, resumes the job or returns its result once it has finished.
+    Without one the job gets a random id, which is in its report. Other keywords and exceptions are as for `join`.
+    If a step raises an exception, Failed has its traceback.
     """
-    flags.update(workers=workers, args=args, overwrite=overwrite)
+    flags.update(workers=workers, args=args, run_id=run_id, overwrite=overwrite)
     return _commit(out, flags, lambda job: _command.run(["run", _urls.absolute(program), *_spell_all(job)], progress))
 
 
@@ -199,6 +203,8 @@ def _deliver(
     write = _write_to(out, mode, txn, flags)
     if write is None:
         return _commit(out, flags, lambda job: command(job, _ignore))
+    if txn is not None:  # It names the run, which matters if an input has no ETag.
+        flags = flags | {"run_id": flags.get("run_id") or txn[:LONGEST_RUN_ID]}
     report = write.run(lambda at, into: _commit(at, flags | {"into": into}, lambda job: command(job, write.note_input)).report)
     return _Commit(write.target.root, report["rows_out"], report, write)
 

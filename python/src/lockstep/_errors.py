@@ -34,7 +34,7 @@ class Refused(Error):
 
 
 class Failed(Error):
-    """The job did not finish, or an outage kept it from beginning. The same call resumes it."""
+    """The job did not finish, or an outage kept it from beginning. The same call resumes it, with the report's run_id if any."""
 
 
 class Wrong(Error):

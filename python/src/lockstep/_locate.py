@@ -41,7 +41,7 @@ def places(name: str) -> list[str]:
 
 
 def exact(value: object) -> object:
-    """Spells a value's strings as internal/exactjson does, since a path or a variable need not be UTF-8."""
+    """Spells a value's strings as internal/exactjson does, since a path need not be UTF-8."""
     if isinstance(value, dict):
         return {exact(key) if key.startswith("/") else key: exact(member) for key, member in value.items()}
     if isinstance(value, list):
@@ -55,6 +55,6 @@ def exact(value: object) -> object:
 if __name__ == "__main__":
     sys.path[:0] = filter(None, sys.argv[1:])
     with open(ANSWERS, "w") as answers:
-        print(json.dumps(exact({"Version": sys.version, "Environ": dict(os.environ)})), file=answers, flush=True)
+        print(json.dumps(exact({"Version": sys.version})), file=answers, flush=True)
         for line in sys.stdin:
             print(json.dumps(exact({name: places(name) for name in json.loads(line)})), file=answers, flush=True)

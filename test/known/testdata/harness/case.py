@@ -112,6 +112,7 @@ def start_s3():
     (TMP / "s3/test").mkdir(parents=True)
     address = serve(server, "--access", "case", "--secret", "case-secret", "--port", "ADDRESS", "--quiet", "--keep-alive", "posix", TMP / "s3")
     os.environ.update(AWS_ENDPOINT_URL_S3=f"http://{address}", AWS_ACCESS_KEY_ID="case", AWS_SECRET_ACCESS_KEY="case-secret", AWS_REGION="us-east-1")
+    os.environ["LOCKSTEP_RUN_ID"] = "night"  # What is written into that folder has no ETag.
     return TMP / "s3/test"
 
 
