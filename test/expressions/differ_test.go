@@ -5,8 +5,10 @@ import (
 	"database/sql"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -149,7 +151,7 @@ func (tb *table) compareExpression(t *testing.T, e term) (difference string) {
 		var fails bool
 		rows.Next()
 		ct.Check(t, rows.Scan(&id, &ours, &fails, &theirs))
-		if fails && (errs[id] != nil || skipsOperands(e.Expr)) || !fails && errs[id] == nil && ours == theirs || errs[id] != nil && tb.failsBesideNull(t, e.Expr, id) {
+		if fails && (errs[id] != nil || skipsOperands(e.Expr)) || !fails && errs[id] == nil && (ours == theirs || isNear(e.Op, ours.String, theirs.String)) || errs[id] != nil && tb.failsBesideNull(t, e.Expr, id) {
 			continue
 		}
 		differences[id] = fmt.Sprintf("got %v (%v), and DuckDB %v (fails: %v)", ours, errs[id], theirs, fails)
@@ -159,6 +161,20 @@ func (tb *table) compareExpression(t *testing.T, e term) (difference string) {
 		difference += "\n" + text + ", for" + tb.spellRow(t, id, e.Columns())
 	}
 	return difference
+}
+
+// errorsOf has the functions that C's library and ours round in their own ways, and by how many parts in 2^52 they may differ.
+var errorsOf = map[expr.Op]float64{
+	"sqrt": 0, "exp": 1, "ln": 1, "log2": 1, "log10": 1, "pow": 1, "**": 1, "^": 1, "log": 4, "cbrt": 4, "gamma": 16, "lgamma": 16,
+	"sin": 32, "cos": 32, "tan": 32, "asin": 4, "acos": 4, "atan": 4, "atan2": 4, "sinh": 4, "cosh": 4, "tanh": 4,
+}
+
+// isNear also takes a NaN of either sign for the same.
+func isNear(op expr.Op, ours, theirs string) bool {
+	parts, rounds := errorsOf[op]
+	x, err1 := strconv.ParseFloat(ours, 64)
+	y, err2 := strconv.ParseFloat(theirs, 64)
+	return rounds && (strings.HasSuffix(ours, "nan") && strings.HasSuffix(theirs, "nan") || err1 == nil && err2 == nil && x != y && math.Abs(x-y) <= parts*0x1p-52*min(math.Abs(x), math.Abs(y)))
 }
 
 func written(text string, t expr.Type) string {

@@ -20,14 +20,43 @@ var calls = map[expr.Op]string{
 	"and": "$b AND $b", "or": "$b OR $b", "not": "NOT $b", "is null": "$x IS NULL",
 	"=": "$x = $x", "<>": "$x <> $x", "<": "$x < $x", "<=": "$x <= $x", ">": "$x > $x", ">=": "$x >= $x",
 	"in": "$x IN ($x, $x);$i NOT IN (1, 2);$s IN ('a', NULL)", "between": "$x BETWEEN $x AND $x",
-	"coalesce": "@($x, $x, $x)", "nullif": "@($x, $x)", "least": "@($x, $x, $x)", "greatest": "@($x, $x, $x)", "[]": "$l[$k]",
+	"coalesce": "@($x, $x);@($x, $x, $x)", "nullif": "@($x, $x)", "least": "@($x, $x, $x)", "greatest": "@($x, $x, $x)", "[]": "$l[$k]",
 
 	"+": "+$n;$n + $n;$t + $k;$t + INTERVAL 13 MONTH;INTERVAL 25 HOUR + $t", "-": "-$n;$n - $n;$t - $t;$t - $k;$t - INTERVAL 13 MONTH",
-	"*": "$n * $n", "/": "$n / $n", "//": "$n // $n;$n // 2", "%": "$n % $n;$n % 2",
+	"*": "$n * $n", "/": "$n / $n", "//": "$n // $n;$n // 2", "%": "mod($n, 3);$n % $n;$n % 2",
 	"abs": "@($n)", "round": "@($n);@($n, $k);@($n, 1);@($n, -1)",
 
 	"||": "$s || $s || $s;$x || 'a'", "like": "$s LIKE $s;$s LIKE '%b%'", "starts_with": "@($s, $s)", "length": "@($s);@($l)", "lower": "@($s)", "upper": "@($s)",
 	"substring": "@($s, $k);@($s, $k, $k);@($s, 2, 3)", "replace": "@($s, $s, $s)", "split_part": "@($s, $s, $k)",
+
+	"is distinct from": "$x IS DISTINCT FROM $x;$x IS NOT DISTINCT FROM NULL;$s IS DISTINCT FROM $k;$b IS TRUE;$n IS NOT FALSE", "if": "@($b, $x, $x)",
+	"floor": "@($n)", "ceil": "@($n)", "trunc": "@($n);@($n, $k);@($n, 1);@($n, -1)", "sign": "@($n)", "pi": "@()",
+	"sqrt": "@($n)", "cbrt": "@($n)", "exp": "@($n);@($f)", "ln": "@($n);@($f)", "log2": "@($n);@($f)", "log10": "@($n);@($f)", "log": "@($n);@($n, $n)",
+	"pow": "@($n, $n);@($f, $f)", "**": "$n ** 2;-2 ** $k * 3", "^": "$n ^ 0.5", "gamma": "@($n)", "lgamma": "@($n)", "degrees": "@($n)", "radians": "@($n)",
+	"sin": "@($n)", "cos": "@($n)", "tan": "@($n)", "asin": "@($n)", "acos": "@($n)", "atan": "@($n)", "atan2": "@($n, $n)", "sinh": "@($n)", "cosh": "@($n)", "tanh": "@($n)",
+	"isnan": "@($n)", "isinf": "@($n);@($t)", "isfinite": "@($n);@($t)", "gcd": "@($i, $i)", "lcm": "@($i, $i)",
+	"&": "$i & $i", "|": "$i | $i;$k | 2 + 4 & 3", "xor": "@($i, $i)", "~": "~$i", "<<": "$i << $i;$i << 7", ">>": "$i >> $i;$i::HUGEINT >> 64",
+
+	"concat": "@($x, $x);@($s, 1, NULL)", "concat_ws": "@($s, $s, $s);@('-', $k, $b, $s)", "ends_with": "@($s, $s)", "contains": "@($s, $s)", "strlen": "@($s)",
+	"strpos": `"@"($s, $s);position($s IN $s)`, "left": "@($s, $k);@($s, $i)", "right": "@($s, $k);@($s, $i)",
+	"trim": "@($s);@($s, $s);trim(BOTH 'a' FROM $s);trim($s FROM $s)", "ltrim": "@($s);@($s, $s);trim(LEADING 'a' FROM $s)", "rtrim": "@($s);@($s, $s);trim(TRAILING FROM $s)",
+	"lpad": "@($s, $k, $s)", "rpad": "@($s, $k, $s)", "repeat": "@($s, $k)", "reverse": "@($s)", "translate": "@($s, $s, $s);@($s, 'abaé', 'éx')",
+	"ascii": "@($s)", "unicode": "@($s)", "chr": "@($i)", "hamming": "@($s, $s)", "levenshtein": "@($s, $s)", "md5": "@($x)", "sha256": "@($x)",
+
+	"ilike": "$s ILIKE $s;$s NOT ILIKE 'STRA%'", "like_escape": "$s LIKE $e ESCAPE '!';$s NOT LIKE $s ESCAPE ''", "ilike_escape": "$s ILIKE $e ESCAPE '!'",
+	"regexp_matches":    "@($s, $r);@($s, $r, 'i');@($s, $r, 's');@($s, $r, 'l');@($s, $r, 'ism c');$s ~ '^a.$';$s !~ 'b'",
+	"regexp_full_match": "@($s, $r);@($s, $r, 'i');$s SIMILAR TO 'a|ab';$s NOT SIMILAR TO '.'",
+	"regexp_extract":    "@($s, $r);@($s, $r, 1);@($s, $r, 2, 'i');@($s, 'A', 'i')",
+	"regexp_replace":    `@($s, $r, '-');@($s, $r, '<\0\\$>', 'g');@($s, '(a)|(b)', $r, 'g');@($s, '(.)(.)', '\2\1', 'g')`,
+
+	"year": "@($t)", "isoyear": "@($t)", "quarter": "@($t)", "month": "@($t)", "week": "@($t)", "day": "@($t)", "dayofyear": "@($t)", "dayofweek": "@($t)", "isodow": "@($t)",
+	"hour": "@($t)", "minute": "@($t)", "second": "@($t)", "millisecond": "@($t)", "microsecond": "@($t)", "decade": "@($t)", "century": "@($t)", "millennium": "@($t)", "epoch": "@($t)",
+	"date_part": "@('month', $t);@('epoch', $t)", "date_trunc": forEachUnit("@('#', $t)"), "date_diff": forEachUnit("@('#', $t, $t)") + ";@('day', '2020-01-01', $t)",
+	"date_add": "@($t, INTERVAL 1 MONTH)", "last_day": "@($t)", "dayname": "@($t)", "monthname": "@($t)",
+	"make_date": "@($i, $k, $k);@(2023, $k, 29)", "make_timestamp": "@($i);@(2024, 2, 29, $k, $k, $f);@(2024, 2, 29, 24, $k, 0)", "to_timestamp": "@($n)", "epoch_ms": "@($t);@($i)", "epoch_us": "@($t)",
+	"strftime":     "@($t, '%a %A %w %u %d %-d %b %h %B %m %-m %y %-y %Y %H %-H %I %-I %p %M %-M %S %-S %f %g %n %z %j %-j %U %V %W %c %x %X %T %%');@('%G', $t)",
+	"strptime":     "@($p, '%Y-%m-%d');@($p, '%c');@($p, '%x %X.%f');@($p, '%xT%T%z');@($p, '%d/%m/%y');@($p, '%a %b %-d %I:%M %p');@($p, '%B');@($p, '%Y%m%d');@($p, '%S.%g')",
+	"try_strptime": "@($p, '%Y-%m-%d');@($s, '%c')",
 
 	"count": "@($x);count(*)", "sum": "@($n);@($b)", "avg": "@($n)", "min": "@($x)", "max": "@($x)",
 }
@@ -38,13 +67,32 @@ var classes = map[byte]func(t expr.Type, column int) bool{
 	'b': ofKinds(expr.Boolean, expr.Boolean), 'n': ofKinds(expr.TinyInt, expr.Double), 'i': ofKinds(expr.TinyInt, expr.UBigInt),
 	's': ofKinds(expr.Varchar, expr.Varchar), 't': ofKinds(expr.Date, expr.Time), 'l': ofKinds(expr.List, expr.List),
 	'k': func(_ expr.Type, column int) bool { return column == 3 }, // small integers
+	'f': special(0), 'e': special(1), 'r': special(2), 'p': special(3),
 }
 
 func ofKinds(first, last expr.Kind) func(expr.Type, int) bool {
 	return func(t expr.Type, column int) bool { return first <= t.Kind && t.Kind <= last && column < len(columns) }
 }
 
-var edgeColumns = columns
+func special(nth int) func(expr.Type, int) bool {
+	return func(_ expr.Type, column int) bool { return column == len(columns)+nth }
+}
+
+var edgeColumns = slices.Concat(columns, [][2]string{
+	{"DOUBLE", "1e-310|5e-8|0.001|0.3|0.99999999|1|1.00000001|2|3|-3|8|10|-30|22|59.9999999|60|709.7|-745|1000|1e15|1e23|1e300"},
+	{"VARCHAR", "a!%b|a!_|!%|%!%%|!!|!a%|%!_%|_!%_|A!%B|%"},
+	{"VARCHAR", `a|^a|b$|(a)(b)?|b*|.|^.$|\d+|\pL+|[[:upper:]]|\b|(?i)STRA|(?P<x>é)|(|a{2,1}|\2\1|\3|\|\s|ab??|`},
+	{"VARCHAR", "2024-02-29|2023-02-29| 24-2-9 |2024-02-29 12:30:45|2024-02-29  1:2:3|2024-02-29 24:00:00|2024-02-29 12:30:45.5|2024-02-29T23:59:59+02|2024-02-29T23:59:59-0230|" +
+		"2024-02-29T23:59:59+02:30|2024-02-29T23:59:59Z|31/12/69|1/1/68|Mon jan 5 12:05 am|Sun Dec 31 1:05 PM|january|Jan|20240229|1.05|infinity|EPOCH||12024-01-01"},
+})
+
+func forEachUnit(template string) string {
+	var all []string
+	for unit := range strings.FieldsSeq("millennium century decade year quarter month week day hours minute second milliseconds microsecond") {
+		all = append(all, strings.ReplaceAll(template, "#", unit))
+	}
+	return strings.Join(all, ";")
+}
 
 // edgeTable has each of edgeColumns three times. The first two copies have every pair of its values and NULL.
 func edgeTable(t *testing.T) *table {
@@ -111,7 +159,7 @@ func (tb *table) compareEntry(t *testing.T, entry expr.Entry) {
 	for n, name := range append([]expr.Op{entry.Name}, entry.Aliases...) {
 		tried := false
 		for template := range strings.SplitSeq(calls[entry.Name], ";") {
-			if n > 0 && (tried || !strings.Contains(template, "@")) {
+			if n > 0 && (tried || !strings.Contains(template, "@") && !strings.HasPrefix(template, string(name)+"(")) {
 				continue
 			}
 			compared := 0

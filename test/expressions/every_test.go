@@ -34,7 +34,7 @@ var edges = [][2]string{
 func forms() (all []string) {
 	for to := range strings.FieldsSeq("BOOLEAN TINYINT SMALLINT INTEGER BIGINT HUGEINT UTINYINT USMALLINT UINTEGER UBIGINT DECIMAL(4,1) DECIMAL(18,0) DECIMAL(38,10) " +
 		"FLOAT DOUBLE VARCHAR BLOB UUID DATE TIMESTAMP TIMESTAMP_NS TIMESTAMPTZ TIMESTAMPTZ_NS TIME TIME_NS") {
-		all = append(all, "c0::"+to)
+		all = append(all, "c0::"+to, "TRY_CAST(c0 AS "+to+")")
 	}
 	for part := range strings.FieldsSeq("millennium century decade year isoyear quarter month week day doy dow isodow hour minute second millisecond microsecond epoch") {
 		all = append(all, "extract("+part+" FROM c0)")

@@ -164,6 +164,10 @@ func valueOf(e *expr.Expr) string {
 		return cast("NULL")
 	case expr.OpCast:
 		return cast(args[0])
+	case expr.OpTryCast:
+		return "TRY_" + cast(args[0])
+	case expr.OpDistinct:
+		return "(" + args[0] + " IS DISTINCT FROM " + args[1] + ")"
 	case expr.OpMember:
 		return fmt.Sprintf("(%s).%q", args[0], e.Args[0].Type.Names[e.Index])
 	case expr.OpElement:

@@ -29,27 +29,32 @@ var templates = map[class][]string{
 		"($i + $i)", "($i - $i * $i)", "($i // $i)", "($i % $i + $i)", "(- $i)", "(+ $i)", "abs($i)", "length($s)", "LENGTH($l)", "($d - $d)", "$l[1]", "$l[-1]", "$l[$i::INT]",
 		"($r).position", "$r['Position']", "extract(year FROM $d)", "extract('month' FROM $t)", "EXTRACT(dow FROM $d)", "extract(hours FROM $t)",
 		"CAST($n AS integer)", "$i::BIGINT", "$b::int", "$i::int2",
+		"TRY_CAST($s AS INT)", "strpos($s, $s)", "position('r' IN $s)", "($i & 6)", "($i | $i + 1)", "sign($n)", "year($d)", "date_diff('month', $d, $d)", "levenshtein($s, $s)",
 	},
 	number: {
 		"($n + $n)", "($n * $n)", "($i - $n)", "($n / $i)", "($i / 4)", "(- $n * $i)", "abs($n)", "round($n)", "round($n, 1)",
 		"$i::DOUBLE", "CAST($i AS DECIMAL(18, 2))", "$n::real", "CAST($n AS double precision)", "$i::numeric",
+		"floor($n)", "ceil($n)", "trunc($n)", "sqrt(abs($n))", "($i ** 2)", "TRY_CAST($s AS DOUBLE)",
 	},
 	text: {
 		"($s || $s)", "('chr' || $i + 1)", "lower($s)", "UPPER($s)", "substring($s, 2)", "substring($s FROM 1 FOR 3)", "replace($s, 'chr', $s)", "split_part($s, ',', 1)",
 		"$i::VARCHAR", "CAST($d AS text)",
+		"concat($s, $i, $s)", "concat_ws('-', $s, $s)", "left($s, 2)", "trim($s, 'c1')", "lpad($s, 4, '0')", "reverse($s)", "translate($s, 'chr', 'CH')", "md5($s)",
+		"regexp_extract($s, '([a-z]+)(.)', 2)", "regexp_replace($s, '[ar]', '-', 'g')", "strftime($t, '%Y-%m')", "monthname($d)",
 	},
 	boolean: {
 		"($x = $x)", "($x <> $x)", "($x != $x)", "($x < $x)", "($x >= $x)", "($i <= $n)", "($i + 1 > $i)", "($d < $t)", "($d > '2024-02-01')", "($x IS NULL)", "($x IS NOT NULL)",
 		"($x = $x IS NULL)", "($r IS NULL)", "($l = $l)", "($b AND $b)", "($b OR $b AND $b)", "($b or $b or $b)", "(NOT $b)", "(NOT $x = $x AND $b)",
 		"($x IN ($x, $x))", "($i NOT IN (1, 2, $i))", "($i IN (1, NULL))", "($x BETWEEN $x AND $x)", "($i NOT BETWEEN 1 AND $i + 2 OR $b)", "($b = $i IN (1, 2))",
 		"($s LIKE 'chr_')", "($s NOT LIKE '%' || $s)", "starts_with($s, $s)",
+		"($x IS DISTINCT FROM $x)", "($x IS NOT DISTINCT FROM $x)", "($b IS NOT TRUE)", "($s ILIKE 'CHR%')", "($s ~ '[0-9]+')", "contains($s, $s)", "isnan($n)",
 	},
-	date:      {"($d + 30)", "$t::DATE"},
-	timestamp: {"($d + INTERVAL 1 MONTH)", "($d - interval '90' day)", "($t + INTERVAL '1 year')", "($t - INTERVAL 36 HOURS)", "(INTERVAL 2 week + $d)", "$d::timestamp"},
+	date:      {"($d + 30)", "$t::DATE", "last_day($d)"},
+	timestamp: {"($d + INTERVAL 1 MONTH)", "($d - interval '90' day)", "($t + INTERVAL '1 year')", "($t - INTERVAL 36 HOURS)", "(INTERVAL 2 week + $d)", "$d::timestamp", "date_trunc('week', $t)"},
 }
 
 var anyClass = []string{
-	"coalesce($x, $x)", "nullif($x, $x)", "least($x, $x)", "GREATEST($x, $x, $x)", "COALESCE(NULL, $x)",
+	"coalesce($x, $x)", "nullif($x, $x)", "least($x, $x)", "GREATEST($x, $x, $x)", "COALESCE(NULL, $x)", "if($b, $x, $x)", "ifnull($x, $x)",
 	"CASE WHEN $b THEN $x END", "CASE WHEN $b THEN $x WHEN $b THEN NULL ELSE $x END", "CASE $i WHEN 1 THEN $x WHEN $i THEN $x ELSE $x END",
 }
 
@@ -95,7 +100,7 @@ func (g *Generator) operand(c class, from []value, depth int) string {
 	return v.text
 }
 
-var mayBeNull = regexp.MustCompile(`CASE|NULL|nullif|[/%] `)
+var mayBeNull = regexp.MustCompile(`CASE|NULL|nullif|TRY_|[/%] `)
 
 var placeholder = regexp.MustCompile(`\$.`)
 

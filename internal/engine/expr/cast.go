@@ -74,6 +74,38 @@ func caster(from, to Type) operation {
 	return checked
 }
 
+// tryCaster is caster with NULL for each value that fails. The type is not nested.
+func tryCaster(from, to Type) operation {
+	if !from.JSON && !to.Kind.isBytes() {
+		castOne := valueCaster(from, to)
+		return func(out *vector, args []*vector) {
+			for i := 0; i < out.n; i++ { // Few casts fail by a panic, which is too slow for a column that is half dots.
+				if try(func() {
+					for ; i < out.n; i++ {
+						if !out.isNull(i) && !castOne(out, args[0], i) {
+							out.nulls()[i] = 1
+						}
+					}
+				}) != nil {
+					out.nulls()[i] = 1
+				}
+			}
+		}
+	}
+	cast, one, result, all, null := caster(from, to), []*vector{new(vector)}, newVector(to), newVector(to), oneNull(to)
+	return func(out *vector, args []*vector) {
+		all.clear()
+		for i := range out.n {
+			if one[0].pick(args[0], All(i + 1)[i:]); try(func() { cast.apply(result, one) }) == nil {
+				all.append(result)
+			} else {
+				all.append(null)
+			}
+		}
+		out.pick(all, All(out.n))
+	}
+}
+
 // floatPowers has the floats that are nearest to the powers of ten, as those of math.Pow10 are not all.
 var floatPowers = func() (powers [309]float64) {
 	for i := range powers {

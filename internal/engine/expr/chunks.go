@@ -12,6 +12,8 @@ const (
 	chunkRows = 1024
 	// All nodes together hold about so many values, and so many bytes of strings unless one row has more.
 	chunkValues, chunkBytes = 1 << 20, 1 << 20
+	// unplannedBytes bounds a string that is computed without a Limit: a constant, or a value of the planner's sample.
+	unplannedBytes = 256 << 20
 )
 
 // Limit changes e, so that it fails for a row whose strings would take more than so many bytes while it is computed.
@@ -111,12 +113,11 @@ func (c *chunker) reserve(bytes int, holders ...*vector) {
 
 // reserving returns an operation that first reserves the strings that it will make.
 func (c *chunker) reserving(op operation, size func(out *vector, args []*vector) int) operation {
-	if c == nil {
-		return op
-	}
 	return func(out *vector, args []*vector) {
 		bytes := size(out, args)
-		c.reserve(bytes, out)
+		if c.reserve(bytes, out); bytes > unplannedBytes && (c == nil || c.room == 0) {
+			fail("an expression computes a string of %d MiB, and the limit for a constant is %d", bytes>>20, unplannedBytes>>20)
+		}
 		if bytes > chunkBytes { // Growing by steps would take several times as much.
 			out.data = mem.Fresh(bytes)[:0]
 		}

@@ -25,6 +25,16 @@ func Cast(e *Expr, to Type) (*Expr, error) {
 	return &Expr{Op: OpCast, Type: to, Args: []*Expr{e}}, nil
 }
 
+// TryCast returns TRY_CAST(e AS to), which is NULL where the cast would fail.
+func TryCast(e *Expr, to Type) (*Expr, error) {
+	cast, err := Cast(e, to)
+	if err != nil || cast == e || cast.Op != OpCast || !castMayFail(e.Type, to) {
+		return cast, err
+	}
+	cast.Op = OpTryCast
+	return cast, nil
+}
+
 func castable(from, to Type) bool {
 	switch f, t := from.Kind, to.Kind; {
 	case f == Null, from.Equal(to):
@@ -139,7 +149,7 @@ func mismatch(a, b Type) error {
 
 // unify casts the operands of op to one type. In a test for equality, any string is cast to the type of the other side.
 func unify(op Op, args []*Expr) ([]*Expr, error) {
-	equality := op == OpEqual || op == OpNotEqual || op == OpIn
+	equality := op == OpEqual || op == OpNotEqual || op == OpIn || op == OpDistinct
 	args = besideJSON(args)
 	all := args[0] // stands for those so far
 	for _, arg := range args[1:] {

@@ -95,6 +95,19 @@ func comparer(accepted byte) operation {
 	}
 }
 
+func (c compiler) distinct(e *Expr) kernel {
+	differs := comparer(less | greater)
+	return strict(e.Type, func(out *vector, args []*vector) {
+		differs(out, args)
+		for i, null := range out.null {
+			if null != 0 {
+				out.ints[i] = int64(mem.Bit(args[0].isNull(i) != args[1].isNull(i)))
+			}
+		}
+		out.null = out.null[:0]
+	}, c.compileAll(e.Args)...)
+}
+
 // in looks the value up among the constants of a list, and then compares it with the rest.
 // It compiles each operand once, or lists within lists would double the work at each level.
 func (c compiler) in(e *Expr) kernel {

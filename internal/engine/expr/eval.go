@@ -140,6 +140,14 @@ func fold(e *Expr) (v *vector, err error) {
 	return v, err
 }
 
+// constantText returns the value of a constant string that is not NULL.
+func (e *Expr) constantText() (text string, ok bool) {
+	if v, err := fold(e); err == nil && v.kind == Varchar && !v.isNull(0) {
+		return v.text(0), true
+	}
+	return "", false
+}
+
 type compiler struct {
 	input  *columnar.Schema
 	chunks *chunker // nil for a constant

@@ -29,6 +29,7 @@ const (
 	OpNull     Op = "null"
 	OpMember   Op = "member" // the member Index of a struct
 	OpCast     Op = "cast"
+	OpTryCast  Op = "try cast"
 	OpCase     Op = "case"    // condition, result, condition, result..., and the result otherwise
 	OpExtract  Op = "extract" // the part that Text names
 	OpKey      Op = "key"     // see KeyOf
@@ -52,6 +53,8 @@ const (
 	OpIn           Op = "in"      // the value, then the list
 	OpBetween      Op = "between" // value, low, high. In a tree it is the AND of two comparisons
 	OpLike         Op = "like"    // value, pattern
+	OpILike        Op = "ilike"
+	OpDistinct     Op = "is distinct from"
 	OpConcat       Op = "||"
 	OpElement      Op = "[]" // list, position
 )

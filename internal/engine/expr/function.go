@@ -117,8 +117,10 @@ func Catalogue() []Section { return sections }
 func init() {
 	define("", structural())
 	define("Logic and comparisons", logicFunctions())
-	define("Numbers", arithmeticFunctions())
-	define("Strings", stringFunctions())
+	define("Numbers", arithmeticFunctions(), mathematicalFunctions())
+	define("Strings", stringFunctions(), characterFunctions())
+	define("Patterns", patternFunctions())
+	define("Dates and times", calendarFunctions(), timeFormatFunctions())
 	defineAggregates("Aggregates", basicAggregates())
 }
 
@@ -222,8 +224,9 @@ func (f *function) operation(e *Expr) operation {
 
 // A Builder makes the calls that another stands for. Package meaning has its own.
 type Builder struct {
-	Call func(op Op, args ...*Expr) (*Expr, error)
-	Case func(args ...*Expr) (*Expr, error)
+	Call    func(op Op, args ...*Expr) (*Expr, error)
+	Case    func(args ...*Expr) (*Expr, error)
+	Extract func(part string, e *Expr) (*Expr, error)
 }
 
 // Expand returns what a function stands for, if its treatment is Expands.
@@ -240,7 +243,7 @@ func Call(op Op, args ...*Expr) (e *Expr, err error) {
 	switch f := functions[op]; {
 	case f == nil || f.Meaning == Internal:
 	case f.expand != nil:
-		return Builder{Call, Case}.Expand(op, args...)
+		return Builder{Call, Case, Extract}.Expand(op, args...)
 	case f.bind != nil:
 		e, err = f.bind(f, args)
 	default:

@@ -37,6 +37,10 @@ func logicFunctions() []function {
 	}
 	return append(all, []function{
 		{
+			Entry: Entry{Name: OpDistinct, Usage: "a IS [NOT] DISTINCT FROM b", About: "NULL equals only NULL. Also `a IS [NOT] TRUE` and `FALSE`", Meaning: Equates},
+			bind:  taking(2, 2, comparison), lazy: compiler.distinct, nulls: NoOperand, fails: neverFails,
+		},
+		{
 			Entry: Entry{Name: OpIn, Usage: "a [NOT] IN (b, ...)", Meaning: Equates},
 			bind:  taking(2, many, comparison), lazy: compiler.in, nulls: FirstOperand, fails: neverFails,
 		},
@@ -45,13 +49,17 @@ func logicFunctions() []function {
 			bind:  taking(3, 3, comparison), rewritten: true,
 		},
 		{
-			Entry: Entry{Name: "coalesce", Usage: "coalesce(a, ...)", About: "The first that is not NULL", Meaning: PicksOne},
+			Entry: Entry{Name: "coalesce", Aliases: []Op{"ifnull"}, Usage: "coalesce(a, ...)", About: "The first that is not NULL", Meaning: PicksOne},
 			bind:  taking(1, many, bindChoice), nulls: AllOperands, guards: true, fails: neverFails,
 			lazy: func(c compiler, e *Expr) kernel { return coalesce(c.patchwork(e.Type), c.compileAll(e.Args)) },
 		},
 		{
 			Entry:  Entry{Name: "nullif", Usage: "nullif(a, b)", About: "NULL if they are equal, and otherwise `a`", Meaning: Expands},
 			expand: expandNullIf,
+		},
+		{
+			Entry:  Entry{Name: "if", Usage: "if(condition, a, b)", Meaning: Expands},
+			expand: taking(3, 3, func(b Builder, args []*Expr) (*Expr, error) { return b.Case(args...) }),
 		},
 		extremeFunction("least", -1),
 		extremeFunction("greatest", 1),

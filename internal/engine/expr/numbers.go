@@ -71,7 +71,7 @@ func arithmeticFunctions() []function {
 			rounds: true, fails: unlessPositive,
 		},
 		{
-			Entry: Entry{Name: OpRemainder, Usage: "a % b", Meaning: Adds},
+			Entry: Entry{Name: OpRemainder, Aliases: []Op{"mod"}, Usage: "a % b", Meaning: Adds},
 			forms: numeric(2, dividing(false), floatModulo), bind: bindRemainder, digits: remainderDigits, rounds: true, fails: unlessPositive,
 		},
 		{

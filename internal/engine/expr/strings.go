@@ -19,27 +19,47 @@ func stringFunctions() []function {
 			bind:  taking(2, 2, bindConcat), lazy: compiler.concat, nulls: AnyOperand, fails: neverFails,
 		},
 		{
-			Entry: Entry{Name: OpLike, Usage: "text [NOT] LIKE pattern", About: "`%` is any characters, and `_` one", Meaning: MatchesPattern},
-			forms: formOf(liking, Boolean, Varchar, Varchar), fails: neverFails,
+			Entry: Entry{Name: "concat", Usage: "concat(a, ...)", About: "Leaves out NULLs", Meaning: Computes},
+			bind:  taking(1, many, bindTexts), lazy: func(c compiler, e *Expr) kernel { return c.join(e, 0) }, nulls: NoOperand, fails: neverFails,
 		},
 		{
-			Entry: Entry{Name: "starts_with", Usage: "starts_with(text, prefix)", Meaning: MatchesPrefix},
+			Entry: Entry{Name: "concat_ws", Usage: "concat_ws(separator, a, ...)", Meaning: Computes},
+			bind:  taking(2, many, bindTexts), lazy: func(c compiler, e *Expr) kernel { return c.join(e, 1) }, nulls: FirstOperand, fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "starts_with", Aliases: []Op{"prefix"}, Usage: "starts_with(text, start)", Meaning: MatchesPrefix},
 			forms: formOf(fixed(matching(strings.HasPrefix)), Boolean, Varchar, Varchar), fails: neverFails,
 		},
 		{
-			Entry: Entry{Name: "length", Usage: "length(text)", About: "Its characters, or the elements of a list", Meaning: Computes},
+			Entry: Entry{Name: "ends_with", Aliases: []Op{"suffix"}, Usage: "ends_with(text, end)", Meaning: MatchesPrefix},
+			forms: formOf(fixed(matching(strings.HasSuffix)), Boolean, Varchar, Varchar), fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "contains", Usage: "contains(text, part)", Meaning: MatchesPrefix},
+			forms: formOf(fixed(matching(strings.Contains)), Boolean, Varchar, Varchar), fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "strpos", Aliases: []Op{"instr", "position"}, Usage: "strpos(text, part)", About: "From 1, or 0 if it is not there. Also `position(part IN text)`", Meaning: Searches},
+			forms: formOf(fixed(measuring(position)), BigInt, Varchar, Varchar), fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "strlen", Usage: "strlen(text)", About: "Its bytes", Meaning: Computes},
+			forms: formOf(fixed(rangeLengths), BigInt, Varchar), fails: neverFails,
+		},
+		{
+			Entry: Entry{Name: "length", Aliases: []Op{"len", "char_length", "character_length"}, Usage: "length(text)", About: "Its characters, or the elements of a list", Meaning: Computes},
 			forms: append(formOf(fixed(countCharacters), BigInt, Varchar), formOf(fixed(rangeLengths), BigInt, List)...), fails: neverFails,
 		},
 		{
-			Entry: Entry{Name: "lower", Usage: "lower(text)", Meaning: Computes},
+			Entry: Entry{Name: "lower", Aliases: []Op{"lcase"}, Usage: "lower(text)", Meaning: Computes},
 			forms: formOf(func(*Expr) operation { return changeCase(unicode.ToLower) }, Varchar, Varchar), bytes: copiesBytes, fails: neverFails,
 		},
 		{
-			Entry: Entry{Name: "upper", Usage: "upper(text)", Meaning: Computes},
+			Entry: Entry{Name: "upper", Aliases: []Op{"ucase"}, Usage: "upper(text)", Meaning: Computes},
 			forms: formOf(func(*Expr) operation { return changeCase(toUpper) }, Varchar, Varchar), bytes: copiesBytes, fails: neverFails,
 		},
 		{
-			Entry: Entry{Name: "substring", Usage: "substring(text, start[, length])", About: "The first character is 1 and the last -1. Also with `FROM` and `FOR`", Meaning: Computes},
+			Entry: Entry{Name: "substring", Aliases: []Op{"substr"}, Usage: "substring(text, start[, length])", About: "The first character is 1 and the last -1. Also with `FROM` and `FOR`", Meaning: Computes},
 			forms: append(formOf(fixed(slicing(substring)), Varchar, Varchar, BigInt), formOf(fixed(slicing(substring)), Varchar, Varchar, BigInt, BigInt)...),
 			bytes: sharesBytes, fails: unlessPositive,
 		},
@@ -81,11 +101,41 @@ func (c compiler) concat(e *Expr) kernel {
 	}), copiesBytes)
 }
 
-func liking(e *Expr) operation {
-	if pattern, err := fold(e.Args[1]); err == nil && !strings.Contains(pattern.text(0), "_") {
-		return matching(likePieces(strings.Split(pattern.text(0), "%")))
+func bindTexts(f *function, args []*Expr) (*Expr, error) {
+	args, err := castAll(Type{Kind: Varchar}, args)
+	return &Expr{Op: f.Name, Type: Type{Kind: Varchar}, Args: args}, err
+}
+
+// join returns the kernel of concat if first is 0. If it is 1, the operand before that is a separator.
+func (c compiler) join(e *Expr, first int) kernel {
+	build := building(func(dst []byte, args []*vector, i int) []byte {
+		separates := false
+		for _, arg := range args[first:] {
+			if arg.isNull(i) {
+				continue
+			}
+			if separates {
+				dst = append(dst, args[0].text(i)...)
+			}
+			dst, separates = append(dst, arg.text(i)...), first > 0
+		}
+		return dst
+	})
+	return strict(e.Type, c.chunks.reserving(func(out *vector, args []*vector) {
+		if out.null = out.null[:0]; first > 0 {
+			out.addNulls(args[0])
+		}
+		build(out, args)
+	}, func(out *vector, args []*vector) int {
+		return copiesBytes(out, args[first:]) + (len(args)-2)*copiesBytes(out, args[:first])
+	}), c.compileAll(e.Args)...)
+}
+
+func position(s, part string) int {
+	if at := strings.Index(s, part); at >= 0 {
+		return 1 + utf8.RuneCountInString(s[:at])
 	}
-	return matching(like)
+	return 0
 }
 
 func toUpper(r rune) rune {
@@ -211,7 +261,7 @@ func substring(s string, args []*vector, i int) (from, to int) {
 		n = args[2].ints[i]
 	}
 	if max(start, ^start, n, ^n) > math.MaxUint32 {
-		fail("overflow: the start or the length of a substring is beyond %d", math.MaxUint32)
+		failLength()
 	}
 	if start < 0 {
 		start += int64(utf8.RuneCountInString(s)) + 1
@@ -219,6 +269,10 @@ func substring(s string, args []*vector, i int) (from, to int) {
 	first, end := max(start-1+min(n, 0), 0), start-1+max(n, 0)
 	from = skip(s, first)
 	return from, from + skip(s[from:], end-first)
+}
+
+func failLength() {
+	fail("overflow: the start or the length of a substring is beyond %d", math.MaxUint32)
 }
 
 // splitPart splits into characters if the separator is empty.
@@ -236,44 +290,4 @@ func splitPart(s string, args []*vector, i int) (from, to int) {
 	}
 	part, _, _ := strings.Cut(s[from:], separator)
 	return from, from + len(part)
-}
-
-// likePieces is like for one pattern that has no _, split at each %.
-//
-//go:noinline
-func likePieces(pieces []string) func(s, pattern string) bool {
-	if len(pieces) == 1 {
-		return func(s, pattern string) bool { return s == pattern }
-	}
-	first, middle, last := pieces[0], pieces[1:len(pieces)-1], pieces[len(pieces)-1]
-	return func(s, _ string) bool {
-		s, ok := strings.CutPrefix(s, first)
-		for i := 0; ok && i < len(middle); i++ {
-			_, s, ok = strings.Cut(s, middle[i])
-		}
-		return ok && strings.HasSuffix(s, last)
-	}
-}
-
-// like goes back only to the last %, so it never takes more steps than the product of the lengths.
-func like(s, pattern string) bool {
-	at, next := 0, 0            // in s and in pattern
-	retryAt, retryNext := 0, -1 // just after the last %
-	for at < len(s) {
-		switch more := next < len(pattern); {
-		case more && pattern[next] == '%':
-			next++
-			retryAt, retryNext = at, next
-		case more && pattern[next] == '_':
-			at, next = at+skip(s[at:], 1), next+1
-		case more && pattern[next] == s[at]:
-			at, next = at+1, next+1
-		case retryNext < 0:
-			return false
-		default:
-			retryAt += skip(s[retryAt:], 1)
-			at, next = retryAt, retryNext
-		}
-	}
-	return strings.TrimLeft(pattern[next:], "%") == ""
 }

@@ -21,6 +21,7 @@ func structural() []function {
 			Entry: internal(OpCast), kernel: func(e *Expr) operation { return caster(e.Args[0].Type, e.Type) }, bytes: copiesBytes,
 			fails: func(e *Expr) bool { return castMayFail(e.Args[0].Type, e.Type) },
 		},
+		{Entry: internal(OpTryCast), kernel: func(e *Expr) operation { return tryCaster(e.Args[0].Type, e.Type) }, bytes: copiesBytes, fails: neverFails},
 		{Entry: internal(OpExtract), kernel: func(e *Expr) operation { return extractor(e.Text) }, fails: neverFails},
 		{Entry: internal(OpKey), kernel: fixed(keyOperation), bytes: copiesBytes, fails: mayFail},
 		{Entry: internal(OpPartition), kernel: partitioner, bytes: copiesBytes, fails: mayFail},

@@ -43,10 +43,12 @@ func floorDivide(x, y int64) (quotient, remainder int64) {
 func ticks(n, unit, rest int64) int64 {
 	x, _ := wide(n).mul(wide(unit))
 	if x, _ = x.add(wide(rest)); !x.isNarrow() || isInfinite(int64(x.low), Timestamp) {
-		fail("overflow: a time is too far from 1970 for its type")
+		failTime()
 	}
 	return int64(x.low)
 }
+
+func failTime() { fail("overflow: a time is too far from 1970 for its type") }
 
 // civil returns a finite date or time.
 func civil(x int64, k Kind) time.Time {

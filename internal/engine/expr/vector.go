@@ -97,6 +97,8 @@ func (v *vector) text(i int) string {
 	return unsafe.String(unsafe.SliceData(v.data), len(v.data))[v.starts[i]:v.ends[i]]
 }
 
+func (v *vector) bytes(i int) []byte { return v.data[v.starts[i]:v.ends[i]] }
+
 func (v *vector) exact(i int) int128 {
 	if v.isWide() {
 		return int128{v.high[i], uint64(v.ints[i])}

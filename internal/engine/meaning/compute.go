@@ -15,7 +15,7 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 	f, _ := expr.Function(op)
 	switch f.Meaning {
 	case expr.Expands:
-		return expr.Builder{Call: Call, Case: Case}.Expand(op, args...)
+		return expr.Builder{Call: Call, Case: Case, Extract: Extract}.Expand(op, args...)
 	case expr.Ignores:
 		return expr.Call(op, args...)
 	case expr.Equates:
@@ -202,12 +202,17 @@ func like(span, number *expr.Expr) *expr.Expr {
 }
 
 // Cast is expr.Cast. A cast to a number, or to the type that stores a value, is the way to ask for the stored value.
-func Cast(e *expr.Expr, to expr.Type) (*expr.Expr, error) {
+func Cast(e *expr.Expr, to expr.Type) (*expr.Expr, error) { return castBy(expr.Cast, e, to) }
+
+// TryCast is expr.TryCast.
+func TryCast(e *expr.Expr, to expr.Type) (*expr.Expr, error) { return castBy(expr.TryCast, e, to) }
+
+func castBy(build func(*expr.Expr, expr.Type) (*expr.Expr, error), e *expr.Expr, to expr.Type) (*expr.Expr, error) {
 	if c := Of(e); to.Kind == expr.Varchar && (c.IsCoded() || c.IsSpan() && !c.IsScaled()) {
 		return nil, coded(c)
 	}
 	e = proleptic(e)
-	cast, err := expr.Cast(e, to)
+	cast, err := build(e, to)
 	if err != nil {
 		return nil, err
 	}

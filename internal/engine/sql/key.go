@@ -14,6 +14,7 @@ func ParseKey(text string) (_ *Key, err error) {
 	checkText(text)
 	p := &parser{lexer: lexer{text: text}}
 	t := p.expression()
+	p.whole(func() {})
 	if p.peek().kind != endToken && p.peek().key != "," {
 		p.unexpected("a comma", "the end")
 	}

@@ -78,6 +78,8 @@ func (s *speller) term(t *term) {
 		s.write(" ELSE ", t.args[len(t.args)-1], " END")
 	case castTerm:
 		s.write("CAST(", t.args, " AS ", t.spelled, ")")
+	case tryCastTerm:
+		s.write("TRY_CAST(", t.args, " AS ", t.spelled, ")")
 	case memberTerm:
 		s.write("(", t.args, ").", identifier(t.text))
 	case extractTerm:
@@ -85,7 +87,7 @@ func (s *speller) term(t *term) {
 	}
 }
 
-var operatorNames = map[expr.Op]string{expr.OpNotEqual: "!=", expr.OpLike: "~~", notLike: "!~~"}
+var operatorNames = map[expr.Op]string{expr.OpNotEqual: "!=", expr.OpLike: "~~", notLike: "!~~", expr.OpILike: "~~*", notILike: "!~~*"}
 
 func (s *speller) operator(op expr.Op, t *term) {
 	name, ok := operatorNames[op]

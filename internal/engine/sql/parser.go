@@ -12,6 +12,7 @@ type parser struct {
 	ahead []token  // those that were looked at and not yet taken
 	tried []string // the keywords and symbols that would have been taken in place of the next token
 	depth int
+	lacks []lack
 }
 
 func (p *parser) peek() token { return p.peekAt(0) }
@@ -63,7 +64,6 @@ var advice = map[string]string{
 	"asof": aboutJoins, "natural": aboutJoins, "cross": aboutJoins, "positional": aboutJoins, "lateral": aboutJoins,
 	"except": aboutUnions, "intersect": aboutUnions, "rename": aboutStars,
 	"over": "there are no window functions", "window": "there are no window functions", "qualify": "there are no window functions",
-	"ilike": "write lower(x) LIKE", "escape": "LIKE has no escape character",
 }
 
 // unexpected refuses the next token, and says what could have come there: all that was tried, and some other things.

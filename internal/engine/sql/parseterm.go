@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
 )
 
@@ -16,10 +15,12 @@ const (
 	notLevel
 	isLevel
 	comparisonLevel
-	inLevel // also BETWEEN and LIKE
+	inLevel // also BETWEEN and patterns
 	concatLevel
+	bitLevel
 	sumLevel
 	productLevel
+	powerLevel
 	signLevel
 )
 
@@ -31,12 +32,14 @@ var infixes = map[string]struct {
 	"or": {orLevel, expr.OpOr}, "and": {andLevel, expr.OpAnd}, "is": {isLevel, expr.OpIsNull},
 	"=": {comparisonLevel, expr.OpEqual}, "==": {comparisonLevel, expr.OpEqual}, "<>": {comparisonLevel, expr.OpNotEqual}, "!=": {comparisonLevel, expr.OpNotEqual},
 	"<": {comparisonLevel, expr.OpLess}, "<=": {comparisonLevel, expr.OpLessEqual}, ">": {comparisonLevel, expr.OpGreater}, ">=": {comparisonLevel, expr.OpGreaterEqual},
-	"not": {inLevel, expr.OpNot}, "in": {inLevel, expr.OpIn}, "between": {inLevel, expr.OpBetween}, "like": {inLevel, expr.OpLike},
+	"not": {inLevel, expr.OpNot}, "in": {inLevel, expr.OpIn}, "between": {inLevel, expr.OpBetween}, "like": {level: inLevel},
+	"ilike": {level: inLevel}, "similar": {level: inLevel}, "~": {level: inLevel}, "!~": {level: inLevel},
+	"&": {bitLevel, "&"}, "|": {bitLevel, "|"}, "<<": {bitLevel, "<<"}, ">>": {bitLevel, ">>"}, "**": {powerLevel, "**"}, "^": {powerLevel, "^"},
 	"||": {concatLevel, expr.OpConcat}, "+": {sumLevel, expr.OpAdd}, "-": {sumLevel, expr.OpSubtract},
 	"*": {productLevel, expr.OpMultiply}, "/": {productLevel, expr.OpDivide}, "//": {productLevel, expr.OpQuotient}, "%": {productLevel, expr.OpRemainder},
 }
 
-var otherOperators = wordSet("** -> << >> ^ & | ~ ! @")
+var otherOperators = wordSet("-> ! @")
 
 func (p *parser) expression() *term {
 	t := p.operators(orLevel)
@@ -59,7 +62,7 @@ func (p *parser) operators(loosest int) *term {
 		infix := infixes[t.key]
 		switch {
 		case otherOperators[t.key]:
-			refuse(t.at, "this operator is not supported: there are + - * / // %% ||, comparisons, AND, OR, NOT, IS NULL, IN, BETWEEN and LIKE")
+			refuse(t.at, "this operator is not supported: %s", aboutFunctions)
 		case infix.level < loosest:
 			return left
 		case infix.level > last, infix.level == last && (last == comparisonLevel || last == inLevel):
@@ -73,11 +76,7 @@ func (p *parser) operators(loosest int) *term {
 			}
 			left = operator(t.at, infix.op, args...)
 		case isLevel:
-			if p.next(); p.accept("not") {
-				infix.op = isNotNull
-			}
-			p.expect("null")
-			left = operator(t.at, infix.op, left)
+			left = p.is(left)
 		case inLevel:
 			left = p.membership(left)
 		default:
@@ -94,6 +93,8 @@ func (p *parser) prefixed() *term {
 		return operator(t.at, expr.OpNot, p.operators(notLevel))
 	case p.lexer.filter:
 		return p.filterOperand()
+	case p.skip("~"):
+		return operator(t.at, "~", p.operators(sumLevel))
 	case p.skip("-"), p.skip("+"):
 		operand := p.operators(signLevel)
 		if t.key == "-" && operand.kind == numberTerm {
@@ -118,16 +119,45 @@ func (p *parser) prefixed() *term {
 	return value
 }
 
-// membership parses [NOT] IN, BETWEEN or LIKE.
+// is parses IS and what follows it.
+func (p *parser) is(value *term) *term {
+	at, not := p.next().at, p.accept("not")
+	either := func(first bool, a, b expr.Op) expr.Op { return map[bool]expr.Op{true: a, false: b}[first] }
+	switch word := p.peek(); {
+	case p.accept("null"):
+	case p.lexer.filter:
+		p.unexpected()
+	case p.accept("true"), p.accept("false"):
+		truth := term{kind: castTerm, at: at, text: "BOOLEAN", spelled: "BOOLEAN", to: &expr.Type{Kind: expr.Boolean}}.over(value)
+		return operator(at, either(not, expr.OpDistinct, notDistinct), truth, &term{kind: wordTerm, at: word.at, text: word.key})
+	default:
+		p.expect("distinct from")
+		return operator(at, either(not, notDistinct, expr.OpDistinct), value, p.operators(comparisonLevel))
+	}
+	return operator(at, either(not, isNotNull, expr.OpIsNull), value)
+}
+
+func function(at int, name string, args ...*term) *term {
+	return term{kind: functionTerm, at: at, text: name}.over(args...)
+}
+
+// membership parses [NOT] IN, BETWEEN or a pattern.
 func (p *parser) membership(value *term) (t *term) {
 	at, not := p.peek().at, p.skip("not")
-	switch {
-	case p.accept("like"):
-		op := expr.OpLike
-		if not {
-			op = notLike
+	switch key := p.peek().key; {
+	case p.accept("like"), p.accept("ilike"):
+		pattern := p.operators(concatLevel)
+		if p.skip("escape") {
+			t = function(at, key+"_escape", value, pattern, p.operators(concatLevel))
+		} else if not {
+			return operator(at, expr.Op("not "+key), value, pattern)
+		} else {
+			return operator(at, expr.Op(key), value, pattern)
 		}
-		return operator(at, op, value, p.operators(concatLevel))
+	case p.accept("similar to"):
+		t = function(at, "regexp_full_match", value, p.operators(concatLevel))
+	case !not && (p.skip("~") || p.skip("!~")):
+		t, not = function(at, "regexp_matches", value, p.operators(concatLevel)), key == "!~"
 	case p.accept("between"):
 		low := p.operators(concatLevel)
 		p.expect("and")
@@ -212,75 +242,6 @@ func (p *parser) cases() *term {
 	}
 	p.expect("end")
 	return term{kind: caseTerm, at: at}.over(append(args, otherwise)...)
-}
-
-// call parses a name and what follows it in parentheses.
-func (p *parser) call() *term {
-	name := p.next()
-	t := term{kind: functionTerm, at: name.at, text: columnar.LowerName(name.text)}
-	switch {
-	case name.key == "exists":
-		return &term{kind: subqueryTerm, at: t.at, query: parenthesized(p, p.query)}
-	case name.key == "cast":
-		return parenthesized(p, p.cast)
-	case name.key == "extract":
-		return parenthesized(p, p.extract)
-	case name.key == "substring":
-		return t.over(parenthesized(p, p.substring)...)
-	}
-	if _, ok := expr.AggregateFunction(expr.Op(t.text)); ok {
-		return p.aggregate(t)
-	}
-	if f, _ := expr.Function(expr.Op(t.text)); !f.IsCalled(expr.Op(t.text)) {
-		refuse(t.at, "the function %.40q is not supported: docs/functions.md lists those that are", name.text)
-	}
-	return t.over(parenthesized(p, p.expressions)...)
-}
-
-func (p *parser) cast() *term {
-	value := p.expression()
-	p.expect("as")
-	return p.typeName().over(value)
-}
-
-func (p *parser) extract() *term {
-	part := p.peek()
-	if part.kind != stringToken && !isName(part) {
-		p.unexpected("a part such as year")
-	}
-	p.next()
-	if unit, ok := units[part.key]; ok {
-		part.text = unit.part
-	}
-	p.expect("from")
-	return term{kind: extractTerm, at: part.at, text: part.text}.over(p.expression())
-}
-
-func (p *parser) substring() []*term {
-	args := p.expressions()
-	if len(args) == 1 && p.accept("from") {
-		if args = append(args, p.expression()); p.accept("for") {
-			args = append(args, p.expression())
-		}
-	}
-	return args
-}
-
-func (p *parser) aggregate(t term) *term {
-	p.expect("(")
-	args := []*term{{kind: starTerm, at: p.peek().at}}
-	if t.kind, t.distinct = aggregateTerm, p.skip("distinct"); t.distinct && t.text != "count" {
-		refuse(args[0].at, "DISTINCT is supported only in count")
-	}
-	if t.text != "count" || t.distinct || !p.accept("*") {
-		args[0] = p.expression()
-	}
-	p.expect(")")
-	if p.skip("filter ( where") {
-		args = append(args, p.expression())
-		p.expect(")")
-	}
-	return t.over(args...)
 }
 
 func (p *parser) interval() *term {

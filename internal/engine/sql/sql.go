@@ -42,6 +42,12 @@ func Parse(text string) (_ *Statement, err error) {
 	defer catch(text, &err)
 	checkText(text)
 	p := &parser{lexer: lexer{text: text}}
+	var q *query
+	p.whole(func() { q = p.statement() })
+	return &Statement{text, q}, nil
+}
+
+func (p *parser) statement() *query {
 	q := p.query()
 	if p.accept(";") {
 		for p.accept(";") {
@@ -53,7 +59,7 @@ func Parse(text string) (_ *Statement, err error) {
 	if p.peek().kind != endToken {
 		p.unexpected("the end")
 	}
-	return &Statement{text, q}, nil
+	return q
 }
 
 // A Table is what the binder knows of one: its schema, and a type for each field.

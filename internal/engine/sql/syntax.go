@@ -69,11 +69,12 @@ const (
 	stringTerm                    // text
 	wordTerm                      // text is NULL, true or false
 	intervalTerm                  // text
-	operatorTerm                  // text is its expr.Op, or notLike or isNotNull
+	operatorTerm                  // text is its expr.Op, or one of negations
 	functionTerm                  // text
 	aggregateTerm                 // text. Its arguments are a value or a star, and any filter
 	caseTerm                      // as expr.Case takes them, with the ELSE
 	castTerm                      // to
+	tryCastTerm                   // to
 	memberTerm                    // text
 	extractTerm                   // text is the part
 	subqueryTerm                  // query: EXISTS, or IN if it has an argument
@@ -81,7 +82,7 @@ const (
 )
 
 // These differ from a NOT before the other operator only in the name of their column.
-const notLike, isNotNull expr.Op = "not like", "is not null"
+const notLike, notILike, isNotNull, notDistinct expr.Op = "not like", "not ilike", "is not null", "is not distinct from"
 
 // A term is an expression that has no type yet. It is never changed, and may be an argument of several others.
 type term struct {

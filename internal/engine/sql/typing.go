@@ -110,7 +110,7 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 	return e
 }
 
-var negations = map[expr.Op]expr.Op{notLike: expr.OpLike, isNotNull: expr.OpIsNull}
+var negations = map[expr.Op]expr.Op{notLike: expr.OpLike, notILike: expr.OpILike, isNotNull: expr.OpIsNull, notDistinct: expr.OpDistinct}
 
 func (b *binder) apply(t *term, args []*expr.Expr) (*expr.Expr, error) {
 	switch t.kind {
@@ -131,6 +131,8 @@ func (b *binder) apply(t *term, args []*expr.Expr) (*expr.Expr, error) {
 		return meaning.Case(args...)
 	case castTerm:
 		return meaning.Cast(args[0], *t.to)
+	case tryCastTerm:
+		return meaning.TryCast(args[0], *t.to)
 	case memberTerm:
 		return meaning.Member(args[0], t.text)
 	case extractTerm:

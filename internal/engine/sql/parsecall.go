@@ -1,0 +1,121 @@
+package sql
+
+import (
+	"fmt"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
+)
+
+const aboutFunctions = "docs/functions.md lists those that are"
+
+// call parses a name and what follows it in parentheses.
+func (p *parser) call() *term {
+	name := p.next()
+	t := term{kind: functionTerm, at: name.at, text: columnar.LowerName(name.text)}
+	switch name.key {
+	case "exists":
+		return &term{kind: subqueryTerm, at: t.at, query: parenthesized(p, p.query)}
+	case "cast", "try_cast":
+		return parenthesized(p, func() *term { return p.cast(name.key == "try_cast") })
+	case "extract":
+		return parenthesized(p, p.extract)
+	case "substring":
+		return t.over(parenthesized(p, p.substring)...)
+	case "position":
+		return t.over(parenthesized(p, p.position)...)
+	case "trim":
+		return parenthesized(p, func() *term { return p.trim(t.at) })
+	}
+	if _, ok := expr.AggregateFunction(expr.Op(t.text)); ok {
+		return p.aggregate(t)
+	}
+	if f, _ := expr.Function(expr.Op(t.text)); !f.IsCalled(expr.Op(t.text)) {
+		p.lack(t.at, fmt.Sprintf("the function %.40q", name.text), aboutFunctions)
+		return p.skipCall(t.at)
+	}
+	args := parenthesized(p, p.arguments)
+	if t.text == "ifnull" && len(args) == 2 { // DuckDB names its column so.
+		t.text = "coalesce"
+	}
+	return t.over(args...)
+}
+
+func (p *parser) arguments() []*term {
+	if p.peek().key == ")" {
+		return nil
+	}
+	return p.expressions()
+}
+
+func (p *parser) cast(orNull bool) *term {
+	value := p.expression()
+	p.expect("as")
+	t := p.typeName()
+	if orNull {
+		t.kind = tryCastTerm
+	}
+	return t.over(value)
+}
+
+func (p *parser) extract() *term {
+	part := p.peek()
+	if part.kind != stringToken && !isName(part) {
+		p.unexpected("a part such as year")
+	}
+	p.next()
+	if unit, ok := units[part.key]; ok {
+		part.text = unit.part
+	}
+	p.expect("from")
+	return term{kind: extractTerm, at: part.at, text: part.text}.over(p.expression())
+}
+
+func (p *parser) substring() []*term {
+	args := p.expressions()
+	if len(args) == 1 && p.accept("from") {
+		if args = append(args, p.expression()); p.accept("for") {
+			args = append(args, p.expression())
+		}
+	}
+	return args
+}
+
+// position parses part IN text, and returns the text first.
+func (p *parser) position() []*term {
+	part := p.operators(concatLevel)
+	p.expect("in")
+	return []*term{p.expression(), part}
+}
+
+// trim parses [BOTH | LEADING | TRAILING] [characters] FROM text, or a list of arguments.
+func (p *parser) trim(at int) *term {
+	name := "trim"
+	if side, ok := map[string]string{"both": "trim", "leading": "ltrim", "trailing": "rtrim"}[p.peek().key]; ok {
+		name = side
+		p.next()
+	}
+	p.skip("from")
+	args := p.expressions()
+	if len(args) == 1 && p.accept("from") {
+		args = []*term{p.expression(), args[0]}
+	}
+	return function(at, name, args...)
+}
+
+func (p *parser) aggregate(t term) *term {
+	p.expect("(")
+	args := []*term{{kind: starTerm, at: p.peek().at}}
+	if t.kind, t.distinct = aggregateTerm, p.skip("distinct"); t.distinct && t.text != "count" {
+		refuse(args[0].at, "DISTINCT is supported only in count")
+	}
+	if t.text != "count" || t.distinct || !p.accept("*") {
+		args[0] = p.expression()
+	}
+	p.expect(")")
+	if p.skip("filter ( where") {
+		args = append(args, p.expression())
+		p.expect(")")
+	}
+	return t.over(args...)
+}
