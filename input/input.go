@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/share"
 )
 
@@ -70,16 +70,16 @@ func list(ctx context.Context, urls []string) ([]share.Input, error) {
 	listings, ctx := errgroup.WithContext(ctx)
 	for i, url := range urls {
 		listings.Go(func() error {
-			source, err := table.Named(url)
+			source, err := listing.Named(url)
 			if err != nil {
 				return err
 			}
-			listing, err := table.List(ctx, source)
+			listed, err := listing.List(ctx, source)
 			if err != nil {
 				return err
 			}
-			tables[i] = share.Input{Name: url, Source: source, Listing: listing}
-			return listing.Settle(ctx)
+			tables[i] = share.Input{Name: url, Source: source, Listing: listed}
+			return listed.Settle(ctx)
 		})
 	}
 	return tables, listings.Wait()

@@ -12,8 +12,8 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
-	"lockstep/internal/data/table"
 )
 
 func TestBadInputIsRefusedByName(t *testing.T) {
@@ -77,7 +77,7 @@ func TestBadInputIsRefusedByName(t *testing.T) {
 
 func TestAnOutputInAnInputIsRefusedHoweverABucketsKeyIsSpelt(t *testing.T) {
 	for _, out := range []string{"s3://bucket//in/a", "s3a://bucket/in/a", "s3://bucket/in//a/", "s3://bucket/x/../in/a"} {
-		if reaches := (table.Source{URL: "s3://bucket/in/a"}).Reaches(out); len(reaches) != 1 || !reaches[0].WillFind(table.Output{}) {
+		if reaches := (listing.Source{URL: "s3://bucket/in/a"}).Reaches(out); len(reaches) != 1 || !reaches[0].WillFind(listing.Output{}) {
 			t.Errorf("%s is not seen to be the input", out)
 		}
 	}
@@ -140,15 +140,15 @@ func TestALoopOfLinksWithLongNamesIsNotFollowedEveryWay(t *testing.T) {
 	dir, name := t.TempDir(), "/"+strings.Repeat("x", 250)
 	must(t, os.Symlink(".", dir+name+"1"))
 	must(t, os.Symlink(".", dir+name+"2"))
-	if reaches := (table.Source{URL: dir + "/*/*.parquet"}).Reaches(dir + "/out"); len(reaches) > 40 {
+	if reaches := (listing.Source{URL: dir + "/*/*.parquet"}).Reaches(dir + "/out"); len(reaches) > 40 {
 		t.Errorf("%d links were followed", len(reaches))
 	}
 }
 
 func TestForeseeingAnOutputsNamesDoesNotTakeEveryRankInEveryPartition(t *testing.T) {
-	reach := table.Reach{Dir: "out", Glob: "*/a=1/b=2/c=3/*.parquet"}
+	reach := listing.Reach{Dir: "out", Glob: "*/a=1/b=2/c=3/*.parquet"}
 	cost := func(ranks int) float64 {
-		return testing.AllocsPerRun(1, func() { reach.WillFind(table.Output{Ranks: ranks, PartitionBy: []string{"p", "q", "r"}}) })
+		return testing.AllocsPerRun(1, func() { reach.WillFind(listing.Output{Ranks: ranks, PartitionBy: []string{"p", "q", "r"}}) })
 	}
 	if few, many := cost(10), cost(1000); many > 10*few {
 		t.Errorf("it takes %.0f allocations for 10 ranks, and %.0f for 1,000", few, many)

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/proto/control"
 	"lockstep/store"
 )
@@ -86,13 +86,13 @@ func (s *stage) open(ctx context.Context, out, directory string) error {
 	if s.store, err = store.Open(ctx, out); err != nil {
 		return err
 	}
-	for at := filepath.Join(out, table.StagedPrefix); filepath.IsAbs(at); at = filepath.Dir(at) {
+	for at := filepath.Join(out, listing.StagedPrefix); filepath.IsAbs(at); at = filepath.Dir(at) {
 		if _, err := os.Lstat(at); len(s.made) > 0 && !os.IsNotExist(err) {
 			break
 		}
 		s.made = append(s.made, at)
 	}
-	objects, err := s.store.List(ctx, table.StagedPrefix)
+	objects, err := s.store.List(ctx, listing.StagedPrefix)
 	if err != nil {
 		return err
 	}
@@ -100,8 +100,8 @@ func (s *stage) open(ctx context.Context, out, directory string) error {
 		s.found = append(s.found, o.Key)
 	}
 	for _, f := range files {
-		from, key := filepath.Join(directory, f.Name()), table.StagedPrefix+f.Name()
-		if !table.IsStaged(s.store.URL(key)) {
+		from, key := filepath.Join(directory, f.Name()), listing.StagedPrefix+f.Name()
+		if !listing.IsStaged(s.store.URL(key)) {
 			continue
 		}
 		if !slices.Contains(s.found, key) {
@@ -151,7 +151,7 @@ func (s *stage) remove(ctx context.Context, keys []string) {
 		removals.Go(func() error { return s.store.Delete(ctx, key) })
 	}
 	if err := removals.Wait(); err != nil {
-		fmt.Fprintf(os.Stderr, "%s may be left behind, and can be deleted: %v\n", s.store.URL(table.StagedPrefix), err)
+		fmt.Fprintf(os.Stderr, "%s may be left behind, and can be deleted: %v\n", s.store.URL(listing.StagedPrefix), err)
 	}
 	for _, directory := range s.made {
 		_ = os.Remove(directory) // It stays unless it is empty.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/query"
 )
 
@@ -39,7 +39,7 @@ func (t *tableFlag) Set(text string) error {
 		return errors.New("it names no table")
 	}
 	t.text = text
-	source, err := table.Named(text)
+	source, err := listing.Named(text)
 	*t.url, *t.list = source.URL, source.List
 	return err
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/programs/verify"
 	"lockstep/store"
 )
@@ -43,8 +43,8 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked, or
 					return err
 				}
 				if strings.Contains(err.Error(), "Parquet") { // Only the advice is the join's.
-					err = cmp.Or(table.RefuseText(cmd.Context(), table.Source{URL: claim.Left, List: claim.LeftList}),
-						table.RefuseText(cmd.Context(), table.Source{URL: claim.Right, List: claim.RightList}), err)
+					err = cmp.Or(listing.RefuseText(cmd.Context(), listing.Source{URL: claim.Left, List: claim.LeftList}),
+						listing.RefuseText(cmd.Context(), listing.Source{URL: claim.Right, List: claim.RightList}), err)
 				}
 				return unchecked{err}
 			}

@@ -41,7 +41,7 @@ func (p packedURLs) unpack() []string {
 	return strings.Split(string(joined), "\x00")
 }
 
-func (l listing) localInputs() (all []localInput) {
+func (l inputFiles) localInputs() (all []localInput) {
 	add := func(in localInput, files []store.Object) {
 		files = slices.DeleteFunc(slices.Clone(files), func(o store.Object) bool { return !path.IsAbs(o.Key) })
 		if len(files) > 0 {

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/exactjson"
 	"lockstep/internal/python/library"
 	"lockstep/internal/share"
@@ -165,8 +165,8 @@ func changed(what string) error {
 // listedAtOnce is how many URLs are listed together.
 const listedAtOnce = 64
 
-// A listing has the files that the declared URLs name. Unlike a table's, they may be of any kind, and hidden ones count.
-type listing struct {
+// inputFiles are the files that the declared URLs name. Unlike a table's, they may be of any kind, and hidden ones count.
+type inputFiles struct {
 	files []lockstep.Input
 	marks store.Marks
 	// byInput has the files of each declaration. Those of an @FILE are the ones that it lists, and lists has the file itself.
@@ -175,7 +175,7 @@ type listing struct {
 	localURLs map[int][]string
 }
 
-func listInputs(ctx context.Context, directory string, declared []string) (l listing, _ error) {
+func listInputs(ctx context.Context, directory string, declared []string) (l inputFiles, _ error) {
 	urls, inputOf, err := withListed(directory, declared)
 	if err != nil {
 		return l, err
@@ -221,7 +221,7 @@ func withListed(directory string, declared []string) (urls []string, inputOf []i
 			inputOf = append(inputOf, i)
 			continue
 		}
-		lines, err := table.ListedIn(store.From(directory, file))
+		lines, err := listing.ListedIn(store.From(directory, file))
 		if err != nil {
 			return nil, nil, lockstep.Refuse(fmt.Errorf("the program names %s as an input: %w", text, err))
 		}

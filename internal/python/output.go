@@ -66,7 +66,7 @@ func (s *session) stage(ctx context.Context, rows int64, data []byte) error {
 		return err
 	}
 	defer file.Discard()
-	for _, part := range parquet.Seal(data) {
+	for _, part := range parquet.WithFooterChecksum(data) {
 		if _, err := file.Write(part); err != nil {
 			return err
 		}

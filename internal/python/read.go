@@ -10,8 +10,8 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
-	"lockstep/internal/data/table"
 	"lockstep/internal/share"
 	"lockstep/store"
 )
@@ -23,7 +23,7 @@ import (
 // declaredInputs returns what a program's comments name, given the files of each. Any of them may be no table.
 func declaredInputs(declared []string, files [][]store.Object) (inputs []share.Input, _ error) {
 	for i, name := range declared {
-		source, err := table.Named(name)
+		source, err := listing.Named(name)
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/data/annotation"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/meaning"
@@ -27,7 +29,7 @@ type description struct {
 	// Refusal says why it is no table. The rest is then empty.
 	Refusal string
 	Schema  []byte
-	// Declared is its table.Source.Declared.
+	// Declared is its listing.Source.Declared.
 	Declared string
 	// Conflicts has, by field, how the files disagree on it.
 	Conflicts map[int]string
@@ -94,26 +96,26 @@ func deal(ctx context.Context, saved *lockstep.Saved, inputs []Input) (dealt, er
 
 // inspect returns a table, or why the input cannot be read as one, or why the job must not run at all.
 func inspect(ctx context.Context, saved *lockstep.Saved, in Input) (t *table.Table, refusal, err error) {
-	listing := in.Listing
-	if listing == nil {
-		if listing, refusal = table.List(ctx, in.Source); refusal != nil {
+	listed := in.Listing
+	if listed == nil {
+		if listed, refusal = listing.List(ctx, in.Source); refusal != nil {
 			return nil, refusal, nil
 		}
 	}
-	if err := listing.SetOutput(saved.Out); err != nil {
+	if err := listed.SetOutput(saved.Out); err != nil {
 		return nil, nil, err
 	}
 	for _, reach := range in.Reaches(saved.Out) {
-		if reach.WillFind(table.Output{Ranks: saved.Ranks}) {
+		if reach.WillFind(listing.Output{Ranks: saved.Ranks}) {
 			return nil, fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", saved.Out, reach.Input), nil
 		}
 	}
 	if in.Listing == nil {
-		if refusal = listing.CheckFewOthers(ctx); refusal != nil {
+		if refusal = listed.CheckFewOthers(ctx); refusal != nil {
 			return nil, refusal, nil
 		}
 	}
-	if t, refusal = table.Inspect(ctx, listing); errors.Is(refusal, table.ErrBrokenOutput) {
+	if t, refusal = table.Inspect(ctx, listed); errors.Is(refusal, listing.ErrBrokenOutput) {
 		return nil, nil, refusal // It is no better if the program opens it by itself.
 	} else if refusal != nil {
 		return nil, refusal, nil
@@ -144,7 +146,7 @@ func otherThanPinned(t *table.Table, pinned []store.Object) string {
 	}
 	for _, f := range t.Files {
 		url := store.Absolute(f.URL)
-		if o, found := unseen[url]; !found || o.Size != f.Size || o.Version != f.Version && !table.IsStaged(f.URL) {
+		if o, found := unseen[url]; !found || o.Size != f.Size || o.Version != f.Version && !listing.IsStaged(f.URL) {
 			return url
 		}
 		delete(unseen, url)
@@ -164,18 +166,18 @@ func otherThanPinned(t *table.Table, pinned []store.Object) string {
 func describe(name string, t *table.Table) description {
 	d := description{Name: name, Schema: t.Schema.Marshal(), Declared: t.Source.Declared(), Conflicts: map[int]string{}, Undescribed: map[int]string{}}
 	var fields []int
-	var columns []*table.Column
+	var columns []*annotation.Column
 	for field := range t.Schema.Fields {
 		if err := t.Conflict(field); err != nil {
 			d.Conflicts[field] = err.Error()
-		} else if _, err := table.Metadata(t.Schema.Select(field), t.Columns[field:field+1]); err != nil {
+		} else if _, err := annotation.Metadata(t.Schema.Select(field), t.Columns[field:field+1]); err != nil {
 			d.Undescribed[field] = err.Error()
 		} else {
 			fields, columns = append(fields, field), append(columns, t.Columns[field])
 		}
 	}
 	var err error
-	if d.Metadata, err = table.Metadata(t.Schema.Select(fields...), columns); err != nil {
+	if d.Metadata, err = annotation.Metadata(t.Schema.Select(fields...), columns); err != nil {
 		for _, field := range fields {
 			d.Undescribed[field] = err.Error()
 		}

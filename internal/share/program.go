@@ -10,7 +10,7 @@ import (
 	"context"
 
 	"lockstep"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/store"
 )
 
@@ -18,10 +18,10 @@ import (
 type Input struct {
 	// Name is as the program spells it.
 	Name string
-	table.Source
+	listing.Source
 	// Listing is nil unless the input is known to be a table. If it then proves to be none,
 	// only a step that reads it is refused: a program may open its inputs by itself.
-	Listing *table.Listing
+	Listing *listing.Listing
 	// Pinned goes with a nil Listing. It has the input's files, of whatever kind, that are in the job's identity. Their keys are whole URLs.
 	Pinned []store.Object
 	// CountsInt96 says that the program reads INT96 timestamps as 64-bit counts: see [Reader.FitInt96].

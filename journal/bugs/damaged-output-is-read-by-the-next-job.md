@@ -12,6 +12,6 @@ One flipped bit in the statistics of an output's footer made the next job skip a
 
 **Cost.** 16 bytes a file, and no request.
 
-**Test.** `TestNoFlippedBitGivesASealedFileOtherRows` flips every bit of a file. `TestAJobsOutputIsRefusedIfItsFooterIsDamaged` runs the command.
+**Test.** `TestNoFlippedBitGivesAFileWithChecksumsOtherRows` flips every bit of a file. `TestAJobsOutputIsRefusedIfItsFooterIsDamaged` runs the command.
 
 **Open.** Earlier outputs, and files whose bytes a Go program writes itself, have no such hash.

@@ -17,6 +17,7 @@ var layers = [][]string{
 	{"internal/share"},
 	{"internal/engine"},
 	{"internal/data/table"},
+	{"internal/data/listing", "internal/data/annotation"},
 	{"internal/data/hive", "internal/data/fit", "internal/data/arrow", "internal/data/huge"},
 	{"internal/data/parquet"},
 	{"internal/data/columnar", "internal/data/rare", "internal/data/julian"},
@@ -70,6 +71,23 @@ func TestVerifySharesNoCodeWithTheJoin(t *testing.T) {
 			const verify = "internal/programs/verify"
 			if strings.HasPrefix(from, verify) && !strings.HasPrefix(to, verify) && !slices.Contains(allowed, to) {
 				t.Errorf("%q imports %q", from, to)
+			}
+		}
+	}
+}
+
+func TestComputingOnRowsNeedsNothingOfJobsOrStores(t *testing.T) {
+	for pkg, unwanted := range map[string][]string{
+		"./internal/engine/expr": {"lockstep/internal/coordinator", "lockstep/store", "github.com/aws/"},
+		"./internal/engine/key":  {"lockstep/internal/coordinator", "lockstep/store", "github.com/aws/", "lockstep/internal/engine/sql"},
+	} {
+		needed, err := exec.Command("go", "list", "-deps", pkg).Output()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, prefix := range unwanted {
+			if strings.Contains("\n"+string(needed), "\n"+prefix) {
+				t.Errorf("%s depends on %s", pkg, prefix)
 			}
 		}
 	}

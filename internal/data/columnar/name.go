@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -55,4 +56,9 @@ func lowerUnicode(name string) string {
 		name = name[n:]
 	}
 	return string(lower)
+}
+
+// FindExactly is Find for the very name. A declared table may have two that differ only by case.
+func (s *Schema) FindExactly(name string) int {
+	return slices.IndexFunc(s.Fields, func(f Field) bool { return f.Name == name })
 }

@@ -210,13 +210,13 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 	case length > min(maxFooter, end-int64(len(magic))):
 		return fmt.Errorf("its footer claims %d bytes", length)
 	}
-	if from := max(end-length-sealSize, int64(len(magic))); end-from > int64(len(tail)) {
+	if from := max(end-length-checksumSize, int64(len(magic))); end-from > int64(len(tail)) {
 		if tail, err = f.fetch(ctx, span{from, end}); err != nil {
 			return err
 		}
 	}
 	before, tail := tail[:int64(len(tail))-length], tail[int64(len(tail))-length:]
-	if breaksSeal(before, tail) {
+	if failsChecksum(before, tail) {
 		return errors.New("its footer does not match its checksum")
 	}
 	series.largest.Store(max(series.largest.Load(), length)) // Losing a race costs only a request.
@@ -369,3 +369,8 @@ func estimateSize(m *meta.ColumnMetaData, leaf *columnar.Leaf, rows int64) int64
 
 // FooterEnd is as much of a footer as is cheap to fetch again beside any read. Most footers are shorter.
 const FooterEnd = 64 << 10
+
+// HasFieldIDs reports whether the schema numbers its fields, as Iceberg's and some of Delta's do.
+func (f *File) HasFieldIDs() bool {
+	return slices.ContainsFunc(f.Schema.Elements(), func(e format.SchemaElement) bool { return e.FieldID > 0 })
+}

@@ -2,20 +2,11 @@ package parquet
 
 import "lockstep/internal/data/columnar"
 
-// Bounds is what is certain of one field in one row group.
-type Bounds struct {
-	// Nulls and Values are false if it has no NULL, or nothing else.
-	Nulls, Values bool
-	// No value lies outside Least and Greatest, unless those are nil, or NaNs is set and it is one.
-	Least, Greatest []byte
-	NaNs            bool
-}
-
 // Bounds returns those of a field in each row group, as values of the table's type.
-func (v *View) Bounds(field int) []Bounds {
-	all, f := make([]Bounds, len(v.File.Groups)), v.Schema.Fields[field]
+func (v *View) Bounds(field int) []columnar.Bounds {
+	all, f := make([]columnar.Bounds, len(v.File.Groups)), v.Schema.Fields[field]
 	for i := range all {
-		all[i] = Bounds{Nulls: true, Values: true, NaNs: v.Schema.Leaves[f.First].Kind == columnar.Float}
+		all[i] = columnar.Bounds{Nulls: true, Values: true, NaNs: v.Schema.Leaves[f.First].Kind == columnar.Float}
 	}
 	if f.Nested {
 		return all

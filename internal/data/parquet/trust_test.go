@@ -75,7 +75,7 @@ func TestWhatIsTrustedOfRealWritersIsTrue(t *testing.T) {
 }
 
 // firstOutside returns the first row of a flat column that some bounds rule out, or -1.
-func firstOutside(c *columnar.Column, b Bounds) int {
+func firstOutside(c *columnar.Column, b columnar.Bounds) int {
 	for row := range c.Slots() {
 		switch {
 		case c.Null(row):

@@ -46,8 +46,8 @@ type WriteOptions struct {
 	Unique map[string]bool
 	// Metadata goes into the footer.
 	Metadata map[string]string
-	// Sealed gives the footer a checksum, as a job's output needs: see seal.go.
-	Sealed bool
+	// FooterChecksum gives the footer a checksum, as a job's output needs: see checksum.go.
+	FooterChecksum bool
 }
 
 // Rows that compress very well must not make a row group that other readers cannot hold or split.
@@ -82,15 +82,15 @@ const strideRows = 8 * trialValues
 
 // Writer writes a Parquet file. Its own Write uses one RowGroupWriter.
 type Writer struct {
-	schema     *columnar.Schema
-	codec      format.CompressionCodec
-	groupBytes int
-	basic      bool
-	plain      bool
-	bare       bool
-	sealed     bool
-	unique     map[string]bool
-	first      *RowGroupWriter
+	schema         *columnar.Schema
+	codec          format.CompressionCodec
+	groupBytes     int
+	basic          bool
+	plain          bool
+	bare           bool
+	footerChecksum bool
+	unique         map[string]bool
+	first          *RowGroupWriter
 
 	mu           sync.Mutex
 	out          io.Writer
@@ -111,7 +111,7 @@ func newWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error)
 	if len(s.Leaves) == 0 {
 		return nil, errors.New("a Parquet file needs a column")
 	}
-	return &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, sealed: o.Sealed, unique: o.Unique, out: w}, nil
+	return &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, footerChecksum: o.FooterChecksum, unique: o.Unique, out: w}, nil
 }
 
 // NewWriter begins a file.
@@ -193,8 +193,8 @@ func (w *Writer) Close() error {
 	at := len(tail)
 	tail = safethrift.Append(tail, &w.footer)
 	tail = append(binary.LittleEndian.AppendUint32(tail, uint32(len(tail)-at)), magic...)
-	if w.sealed {
-		tail = slices.Concat(Seal(tail)...)
+	if w.footerChecksum {
+		tail = slices.Concat(WithFooterChecksum(tail)...)
 	}
 	w.put(tail)
 	err := w.err

@@ -14,20 +14,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/hive"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 )
 
 // firstContradicted returns the first file whose path contradicts what it stores in a partition column, or -1.
-func firstContradicted(ctx context.Context, column PartitionValue, files []File, footers []*parquet.File) (int, error) {
+func firstContradicted(ctx context.Context, column listing.PartitionValue, files []listing.File, footers []*parquet.File) (int, error) {
 	const readsAtOnce = 32
 	var found atomic.Bool
 	contradicted := make([]bool, len(files))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
 	for i := 0; i < len(files) && !found.Load(); i++ {
-		if at := slices.IndexFunc(files[i].Partition, column.sameColumn); at >= 0 {
+		if at := slices.IndexFunc(files[i].Partition, column.SameColumn); at >= 0 {
 			reads.Go(func() (err error) {
-				contradicted[i], err = files[i].Partition[at].contradicts(ctx, footers[i])
+				contradicted[i], err = contradicts(ctx, files[i].Partition[at], footers[i])
 				found.CompareAndSwap(false, contradicted[i] || err != nil)
 				return err
 			})
@@ -39,31 +41,31 @@ func firstContradicted(ctx context.Context, column PartitionValue, files []File,
 
 // contradicts reports whether a file has another value in the column. Its statistics only raise the suspicion,
 // since they may be false, or wider than the values, as some writers' are for an enum. The column is then read.
-func (p PartitionValue) contradicts(ctx context.Context, footer *parquet.File) (bool, error) {
+func contradicts(ctx context.Context, p listing.PartitionValue, footer *parquet.File) (bool, error) {
 	field := footer.Schema.Find(p.Name)
-	if footer.Schema.Fields[field].Nested || !p.differsFrom(footer, field, footer.Claims(field)) {
+	if footer.Schema.Fields[field].Nested || !differsFrom(p, footer, field, footer.Claims(field)) {
 		return false, nil
 	}
 	measured, err := footer.Measure(ctx, field)
-	return p.differsFrom(footer, field, measured), err
+	return differsFrom(p, footer, field, measured), err
 }
 
 // differsFrom reports whether some claims show another value in a field.
 // If the file may be Iceberg's, so may its path be, with + for a space and null for NULL.
-func (p PartitionValue) differsFrom(footer *parquet.File, field int, claims parquet.Claims) bool {
+func differsFrom(p listing.PartitionValue, footer *parquet.File, field int, claims parquet.Claims) bool {
 	icebergs, leaf := p, &footer.Schema.Leaves[footer.Schema.Fields[field].First]
 	if icebergs.Value = strings.ReplaceAll(p.Value, "+", " "); p.Value == "null" {
-		icebergs.Value = nullPartition
+		icebergs.Value = hive.Null
 	}
-	return p.differsAsSpelled(leaf, claims) && (!hasFieldIDs(footer) || icebergs.differsAsSpelled(leaf, claims))
+	return differsAsSpelled(p, leaf, claims) && (!footer.HasFieldIDs() || differsAsSpelled(icebergs, leaf, claims))
 }
 
 // differsAsSpelled is differsFrom for Hive's spelling. If that is not understood, the claims must show two values.
-func (p PartitionValue) differsAsSpelled(leaf *columnar.Leaf, claims parquet.Claims) bool {
-	if !isKnown(&p) && claims.AllNull() {
+func differsAsSpelled(p listing.PartitionValue, leaf *columnar.Leaf, claims parquet.Claims) bool {
+	if !p.IsKnown() && claims.AllNull() {
 		return false
 	}
-	values := p.readings(leaf)
+	values := readings(p, leaf)
 	if len(values) == 0 {
 		return claims.Varies()
 	}
@@ -71,15 +73,15 @@ func (p PartitionValue) differsAsSpelled(leaf *columnar.Leaf, claims parquet.Cla
 }
 
 // readings returns the values of a leaf that p may stand for, as parquet.Claims.MayBeConstant takes them.
-func (p PartitionValue) readings(leaf *columnar.Leaf) [][]byte {
-	text := unescape(p.Value)
-	value, ok := p.encode(leaf.Kind)
+func readings(p listing.PartitionValue, leaf *columnar.Leaf) [][]byte {
+	text := p.Text()
+	value, ok := encode(p, leaf.Kind)
 	switch kind := leaf.Kind; {
-	case !isKnown(&p):
+	case !p.IsKnown():
 	case kind == columnar.Timestamp, kind == columnar.Time:
 		return timeReadings(text, leaf)
 	case kind == columnar.Bool: // Python spells it True.
-		value, ok = PartitionValue{Value: strings.ToLower(text)}.encode(kind)
+		value, ok = encode(listing.PartitionValue{Value: strings.ToLower(text)}, kind)
 	case kind == columnar.Int: // It need not have its usual spelling, as in month=01.
 		n, err := strconv.ParseInt(text, 10, 64)
 		value, ok = binary.LittleEndian.AppendUint64(nil, uint64(n)), err == nil

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"lockstep/internal/data/listing"
+
 	library "github.com/parquet-go/parquet-go"
 )
 
@@ -25,11 +27,11 @@ func TestEstimatesHoldForVeryManyFilesThatAreAlike(t *testing.T) {
 	if err := os.WriteFile(path, file.Bytes(), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	listing, err := List(t.Context(), Source{URL: path})
+	listed, err := listing.List(t.Context(), listing.Source{URL: path})
 	if err != nil {
 		t.Fatal(err)
 	}
-	in, err := Inspect(t.Context(), listing)
+	in, err := Inspect(t.Context(), listed)
 	if err != nil {
 		t.Fatal(err)
 	}

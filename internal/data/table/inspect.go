@@ -1,18 +1,22 @@
+// Package table makes one table of the files of a listing: which columns it has, and how each file's rows become its rows.
+// A column is never left out silently: it is read, or a job that needs it is refused.
+//
+//	Inspect  the table's schema, rows and annotations, from its files' footers
+//	Prune    leaves out row groups, and Choose columns
+//	Peek     estimates for a plan, from some rows
+//	Opener   one file's rows, in the table's schema
 package table
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
+	"iter"
 	"maps"
-	"path"
 	"slices"
-	"strings"
 
-	"golang.org/x/sync/errgroup"
-
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/hive"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 )
 
@@ -20,14 +24,14 @@ import (
 type Table struct {
 	// Opener has the table's schema, and all of its footers at hand.
 	*Opener
-	Source Source
+	Source listing.Source
 	// Columns says what the values of each field mean.
-	Columns []*Column
+	Columns []*annotation.Column
 	// Own has the partition columns as they were before MatchTypes gave them other types. It is nil if there are none.
 	Own *columnar.Schema
 	// Files are the Parquet files, in the order of their rows.
 	Files   []DataFile
-	Skipped []Skipped
+	Skipped []listing.Skipped
 	// NotColumns are the name=value directories that the root ends in, unless the table has such a column.
 	NotColumns []string
 	Rows       int64
@@ -41,11 +45,13 @@ type Table struct {
 	Unique []int
 	// Sketched says that Sketch has made up most of its Files.
 	Sketched bool
+
+	guessed []string // the partition columns whose types follow from their values alone
 }
 
 // DataFile is a file of a table.
 type DataFile struct {
-	File
+	listing.File
 	// Groups are those that have rows, and are not pruned. Their sizes count only the chosen fields. They may be shared, so none is ever changed.
 	Groups []parquet.Group
 
@@ -53,47 +59,21 @@ type DataFile struct {
 }
 
 // Inspect reads the footers of the listed files, and refuses them unless they are what their writers committed.
-func Inspect(ctx context.Context, l *Listing) (*Table, error) { return l.inspect(ctx, l.Files) }
+func Inspect(ctx context.Context, l *listing.Listing) (*Table, error) {
+	return inspect(ctx, l, l.Files)
+}
 
-func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
+func inspect(ctx context.Context, l *listing.Listing, listed []listing.File) (*Table, error) {
 	opener := &Opener{footers: map[string]*footer{}}
-	committed := l.committed
-	var records errgroup.Group
-	if committed == nil {
-		records.Go(func() (err error) {
-			committed, err = l.readCommits(ctx, &opener.stores)
-			return err
-		})
-	}
-	footers, err := l.readFooters(ctx, &opener.stores, listed)
-	if err := cmp.Or(records.Wait(), err); err != nil {
+	checked, err := l.Check(ctx, &opener.stores, listed)
+	if err != nil {
 		return nil, err
 	}
-	t := &Table{Opener: opener, Source: l.Source}
-	files := make([]File, 0, len(listed))
-	for i, f := range listed {
-		if footers[i] == nil {
-			t.Skipped = append(t.Skipped, Skipped{f.URL, 1, NotParquet})
-		} else {
-			files = append(files, f)
-		}
-	}
-	t.Skipped = append(t.Skipped, l.Skipped...)
-	footers = slices.DeleteFunc(footers, func(f *parquet.File) bool { return f == nil })
-	if len(files) == 0 && l.Source.Declared() == "" {
-		return nil, noParquet(l.Source.String(), t.Skipped)
-	}
-
-	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers), l.setDeleted(files, footers)); err != nil {
-		return nil, err
-	}
-	if err := checkCopies(ctx, &opener.stores, files, footers); err != nil {
-		return nil, err
-	}
+	t, files, footers := &Table{Opener: opener, Source: l.Source, Skipped: checked.Skipped}, checked.Files, checked.Footers
 	if l.Source.Declared() != "" {
 		err = t.fitFiles(files, footers)
 	} else {
-		err = t.uniteFiles(ctx, files, footers, l.declared)
+		err = t.uniteFiles(ctx, files, footers, l.Declaration)
 	}
 	if err != nil {
 		return nil, err
@@ -104,7 +84,7 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 		t.add(DataFile{f, footers[i].Without(f.Deleted).Groups, footers[i]})
 		opener.footers[f.URL] = &footer{file: footers[i]}
 	}
-	for _, p := range l.above {
+	for _, p := range l.Above {
 		if t.Schema.Find(p.Name) < 0 {
 			t.NotColumns = append(t.NotColumns, p.Name+"="+p.Value)
 		}
@@ -113,12 +93,12 @@ func (l *Listing) inspect(ctx context.Context, listed []File) (*Table, error) {
 }
 
 // uniteFiles gives t the columns of its files and their paths.
-func (t *Table) uniteFiles(ctx context.Context, files []File, footers []*parquet.File, declared declaration) error {
+func (t *Table) uniteFiles(ctx context.Context, files []listing.File, footers []*parquet.File, declared listing.Declaration) error {
 	contradicted, err := leaveStoredPartitions(ctx, files, footers)
 	if err != nil {
 		return err
 	}
-	maps.Copy(contradicted, declared.unreadable)
+	maps.Copy(contradicted, declared.Unreadable)
 	partitions, guessed, err := partitionColumns(files, footers, declared)
 	if err != nil {
 		return err
@@ -128,27 +108,43 @@ func (t *Table) uniteFiles(ctx context.Context, files []File, footers []*parquet
 		return err
 	}
 	// As in Spark and DuckDB, the path overrules a column of the same name in some of the files.
-	t.whole, err = declared.apply(stored.With(partitions), files, footers)
+	t.whole, err = applyDeclaration(declared, stored.With(partitions), files, footers)
 	if err != nil {
 		return err
 	}
 	t.Schema = t.whole
-	t.Columns, err = describe(t.Schema, partitions, files, footers)
+	t.Columns, err = annotation.Describe(t.Schema, partitions, t.annotated(files, footers))
 	if err != nil {
 		return err
 	}
 	for field, conflict := range conflicts {
 		if name := stored.Fields[field].Name; conflict != nil && partitions.Find(name) < 0 {
-			t.Columns[t.Schema.Find(name)].conflict = conflict
+			t.Columns[t.Schema.Find(name)].SetConflict(conflict)
 		}
 	}
 	for name, conflict := range contradicted {
-		t.Columns[t.Schema.Find(name)].conflict = conflict
+		t.Columns[t.Schema.Find(name)].SetConflict(conflict)
 	}
-	for _, name := range guessed {
-		t.Columns[t.Schema.Find(name)].guessed = true
-	}
+	t.guessed = guessed
 	return nil
+}
+
+// annotated yields the files as package annotation takes them. It needs the table's Schema.
+func (t *Table) annotated(files []listing.File, footers []*parquet.File) iter.Seq[annotation.File] {
+	return func(yield func(annotation.File) bool) {
+		for i, footer := range footers {
+			f := annotation.File{Footer: footer, Schema: footer.Schema, Rows: footer.Rows, Metadata: footer.Metadata, IsOwn: hive.RecordOf(footer) != ""}
+			for _, p := range files[i].Partition {
+				if field := t.Schema.Find(p.Name); field >= 0 {
+					value, _ := encodeAs(p, &t.Schema.Leaves[t.Schema.Fields[field].First])
+					f.Constants = append(f.Constants, annotation.Constant{Name: p.Name, Value: value})
+				}
+			}
+			if !yield(f) {
+				return
+			}
+		}
+	}
 }
 
 func (t *Table) add(f DataFile) {
@@ -158,24 +154,11 @@ func (t *Table) add(f DataFile) {
 	}
 }
 
-// checkDistinct refuses a file that is reached twice, by one name or through a symbolic link.
-func checkDistinct(files []File) error {
-	seen := map[string]string{}
-	for _, f := range files {
-		target := canonical(f.URL)
-		if first, twice := seen[target]; twice {
-			return fmt.Errorf("one file is listed twice, as %s and as %s, which would double its rows", first, f.URL)
-		}
-		seen[target] = f.URL
-	}
-	return nil
-}
-
 // Choose narrows t to some fields, given in order. Whole is its schema, in which
 // more fields may have been made nullable.
 func (t *Table) Choose(ctx context.Context, whole *columnar.Schema, fields []int) error {
 	for _, field := range fields {
-		if err := t.Columns[field].conflict; err != nil {
+		if err := t.Columns[field].Conflict(); err != nil {
 			return err
 		}
 	}
@@ -215,108 +198,4 @@ func (t *Table) eachView(ctx context.Context, do func(*DataFile, *parquet.View))
 		do(f, v.Without(f.Deleted))
 	}
 	return ctx.Err()
-}
-
-// readFooters returns each file's footer, or nil if it is not Parquet.
-func (l *Listing) readFooters(ctx context.Context, s *stores, files []File) ([]*parquet.File, error) {
-	footers := make([]*parquet.File, len(files))
-	var series parquet.Series
-	// All that are under way are refused if the store's limit is reached, so no more are than it takes to be quick.
-	const turns, least = 4, 24
-	reads, readCtx := errgroup.WithContext(ctx)
-	reads.SetLimit(min(max(len(files)/turns, least), requestsAtOnce))
-	for i := 0; i < len(files) && readCtx.Err() == nil; i++ {
-		if footers[i] = l.footers[files[i].URL]; footers[i] != nil {
-			continue
-		}
-		reads.Go(func() (err error) {
-			footers[i], err = readFooter(readCtx, s, &series, files[i])
-			return err
-		})
-	}
-	return footers, errors.Join(reads.Wait(), ctx.Err())
-}
-
-func (f File) isMeantAsParquet() bool {
-	return f.named || slices.Contains([]string{".parquet", ".parq", ".pq"}, strings.ToLower(path.Ext(f.URL)))
-}
-
-// SkipOthers sets aside the files that are plainly not Parquet by both name and content, such as a log, so
-// that a change of theirs is none of the table's. Names without a suffix are left to Inspect: whole tables have them.
-func (l *Listing) SkipOthers(ctx context.Context) error {
-	var s stores
-	others := make([]bool, len(l.Files))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(requestsAtOnce)
-	for i, f := range l.Files {
-		if f.isMeantAsParquet() || path.Ext(f.URL) == "" {
-			continue
-		}
-		reads.Go(func() error {
-			holder, object, err := s.object(ctx, f)
-			if err != nil {
-				return err
-			}
-			object.Version = "" // It may have grown since it was listed.
-			resembles, err := parquet.Resembles(ctx, holder, object)
-			if err != nil {
-				return fmt.Errorf("reading %s: %w", f.URL, err)
-			}
-			others[i] = !resembles
-			return nil
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return err
-	}
-	files := make([]File, 0, len(l.Files))
-	var skipped []Skipped
-	for i, f := range l.Files {
-		if others[i] {
-			skipped = append(skipped, Skipped{f.URL, 1, NotParquet})
-		} else {
-			files = append(files, f)
-		}
-	}
-	l.Files, l.Skipped = files, append(skipped, l.Skipped...)
-	return nil
-}
-
-// CheckFewOthers is for a listing that may be no table at all. It spares Inspect from opening thousands of images or CSV files.
-func (l *Listing) CheckFewOthers(ctx context.Context) error {
-	const many, sample = 1000, 16
-	others := slices.DeleteFunc(slices.Clone(l.Files), File.isMeantAsParquet)
-	if len(others) <= many {
-		return nil
-	}
-	footers, err := l.readFooters(ctx, new(stores), others[:sample])
-	if err != nil || slices.ContainsFunc(footers, func(f *parquet.File) bool { return f != nil }) {
-		return err
-	}
-	return fmt.Errorf("it has %d files that do not seem to be Parquet, such as %s: declare a glob that leaves them out", len(others), others[0].URL)
-}
-
-// readFooter returns nil for a file that is plainly something other than
-// Parquet. One that was meant to be Parquet is an error, or its rows would be lost.
-func readFooter(ctx context.Context, s *stores, series *parquet.Series, f File) (*parquet.File, error) {
-	holder, object, err := s.object(ctx, f)
-	if err != nil {
-		return nil, err
-	}
-	footer, unreadable := series.Open(ctx, holder, object)
-	_, corrupt := errors.AsType[*parquet.CorruptError](unreadable)
-	if !corrupt {
-		return footer, unreadable
-	}
-	if f.isMeantAsParquet() {
-		return nil, cmp.Or(refuseText(f.URL), unreadable)
-	}
-	resembles, err := parquet.Resembles(ctx, holder, object)
-	if resembles {
-		return nil, unreadable
-	}
-	if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", f.URL, err)
-	}
-	return nil, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/huge"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 	"lockstep/store"
 )
@@ -23,12 +24,12 @@ type Opener struct {
 
 	whole  *columnar.Schema
 	chosen []int
-	stores stores
+	stores listing.Stores
 	mu     sync.Mutex
 	// footers are by URL. When they are many they become the older, so those that were just read ahead are not forgotten.
 	footers, older map[string]*footer
 	small          *parquet.Series
-	// declared is nil unless the table has a schemaMark. Inspect keeps what it makes of each file's schema in inspected.
+	// declared is nil unless the table has a SchemaMark. Inspect keeps what it makes of each file's schema in inspected.
 	declared  func() (*columnar.Declared, error)
 	inspected map[*columnar.Schema]*columnar.Schema
 }
@@ -62,7 +63,7 @@ type footer struct {
 // Open reads a file's footer, unless it has lately. The view's rows are in the
 // table's schema: a column that the file lacks is NULL, integers are widened, and
 // partition columns are constant. Deleted rows are not there. ReadOptions.Fields chooses among the table's columns.
-func (o *Opener) Open(ctx context.Context, f File) (*parquet.View, error) {
+func (o *Opener) Open(ctx context.Context, f listing.File) (*parquet.View, error) {
 	footer, err := o.footer(ctx, f)
 	if err != nil {
 		return nil, err
@@ -70,12 +71,12 @@ func (o *Opener) Open(ctx context.Context, f File) (*parquet.View, error) {
 	return o.view(footer, f)
 }
 
-func (o *Opener) footer(ctx context.Context, f File) (*parquet.File, error) {
+func (o *Opener) footer(ctx context.Context, f listing.File) (*parquet.File, error) {
 	return o.footerOf(f).get(func() (*parquet.File, error) {
 		if f.Section != nil {
 			return openSection(ctx, f, o.whole)
 		}
-		holder, object, err := o.stores.object(ctx, f)
+		holder, object, err := o.stores.Object(ctx, f)
 		if err != nil {
 			return nil, err
 		}
@@ -98,7 +99,7 @@ func (known *footer) get(read func() (*parquet.File, error)) (_ *parquet.File, e
 
 // Load is Open for a view that reads the bytes from to to out of memory. It fetches them
 // in one request, which also brings the footer if they end where the file does.
-func (o *Opener) Load(ctx context.Context, f File, from, to int64) (view *parquet.View, _ error) {
+func (o *Opener) Load(ctx context.Context, f listing.File, from, to int64) (view *parquet.View, _ error) {
 	if f.Section != nil {
 		return o.loadSection(ctx, f, from, to)
 	}
@@ -109,8 +110,8 @@ func (o *Opener) Load(ctx context.Context, f File, from, to int64) (view *parque
 // LoadEach is Load for the ranges between some edges of a file that is no Section. They share one
 // request, and each gets their views in order, as soon as their bytes are in. If the last range has the footer,
 // the others wait for that, until the first is in and wanted is closed. The footer then takes a request of its own.
-func (o *Opener) LoadEach(ctx context.Context, f File, edges []int64, wanted <-chan struct{}, each func(*parquet.View)) (err error) {
-	holder, object, err := o.stores.object(ctx, f)
+func (o *Opener) LoadEach(ctx context.Context, f listing.File, edges []int64, wanted <-chan struct{}, each func(*parquet.View)) (err error) {
+	holder, object, err := o.stores.Object(ctx, f)
 	if err != nil {
 		return err
 	}
@@ -194,7 +195,7 @@ func (l *loadedRange) ReadAt(ctx context.Context, o store.Object, p []byte, offs
 	return err
 }
 
-func (o *Opener) footerOf(f File) *footer {
+func (o *Opener) footerOf(f listing.File) *footer {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.footers[f.URL] == nil {
@@ -211,7 +212,7 @@ func (o *Opener) footerOf(f File) *footer {
 }
 
 // seriesOf lets small files share a schema, which may be larger than they are. Thousands are held at once.
-func (o *Opener) seriesOf(f File) *parquet.Series {
+func (o *Opener) seriesOf(f listing.File) *parquet.Series {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !f.IsSmall() {
@@ -258,14 +259,14 @@ func (t *Table) FitFooters(memory int64) (kept, opening int64) {
 	return LargeFooters(sizes, memory)
 }
 
-func (o *Opener) view(footer *parquet.File, f File) (*parquet.View, error) {
+func (o *Opener) view(footer *parquet.File, f listing.File) (*parquet.View, error) {
 	schema, constants := o.whole, map[int][]byte{}
 	for _, p := range f.Partition {
 		field := schema.Find(p.Name)
 		if field < 0 {
 			return nil, fmt.Errorf("it is not clear which column the partition %s=%s of %s belongs to", p.Name, p.Value, f.URL)
 		}
-		constants[field], _ = p.encodeAs(&schema.Leaves[schema.Fields[field].First]) // Inspect has seen that it fits
+		constants[field], _ = encodeAs(p, &schema.Leaves[schema.Fields[field].First]) // Inspect has seen that it fits
 	}
 	own, err := o.renamed(footer)
 	if err != nil {
@@ -282,4 +283,4 @@ func (o *Opener) view(footer *parquet.File, f File) (*parquet.View, error) {
 }
 
 // Conflict returns how the table's files disagree on a field, which then cannot be read.
-func (t *Table) Conflict(field int) error { return t.Columns[field].conflict }
+func (t *Table) Conflict(field int) error { return t.Columns[field].Conflict() }

@@ -5,83 +5,26 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"net/url"
-	"path"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/hive"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 )
 
-// PartitionValue is the value that a column has in all rows of a file.
-type PartitionValue struct {
-	Name string `json:"name"`
-	// Value is spelled as in a path. Its escapes matter: a writer has them to tell a string from a spelling of NULL.
-	Value string `json:"value"`
-	// AsStored is set in a table with a schemaMark: see encodeStored.
-	AsStored bool `json:"as_stored,omitempty"`
-}
-
-func (p PartitionValue) sameColumn(other PartitionValue) bool {
-	return columnar.SameName(p.Name, other.Name)
-}
-
-const (
-	nullPartition = hive.Null
-	// nullWord is how DuckDB 1.3 spells NULL, and how all writers spell the string.
-	nullWord = "NULL"
-)
-
-// partitionsOf returns the values in the directories of a path.
-func partitionsOf(key string) (values []PartitionValue) {
-	for name := range strings.SplitSeq(path.Dir(key), "/") {
-		if value, ok := parsePartition(name); ok {
-			values = append(values, value)
-		}
-	}
-	return values
-}
-
-// partitionsAtEnd returns the values in the name=value directories that dir ends in.
-func partitionsAtEnd(dir string) []PartitionValue {
-	parent, name, _ := cutLast(dir, "/")
-	if value, ok := parsePartition(name); ok {
-		return append(partitionsAtEnd(parent), value)
-	}
-	return nil
-}
-
-func parsePartition(text string) (_ PartitionValue, ok bool) {
-	name, value, ok := strings.Cut(text, "=")
-	return PartitionValue{Name: unescape(name), Value: value}, ok && name != ""
-}
-
-// unescape undoes each %XX. Any other % stands for itself, as in Hive.
-func unescape(text string) string {
-	parts := strings.Split(text, "%")
-	for i := 1; i < len(parts); i++ {
-		parts[i] = "%" + parts[i]
-		if plain, err := url.PathUnescape(parts[i]); err == nil {
-			parts[i] = plain
-		}
-	}
-	return strings.Join(parts, "")
-}
-
 // encode is encodeAs for the widest column of some kind.
-func (p PartitionValue) encode(kind columnar.Kind) (value []byte, ok bool) {
-	return p.encodeAs(&columnar.Leaf{Kind: kind, Bits: 64, Width: 8})
+func encode(p listing.PartitionValue, kind columnar.Kind) (value []byte, ok bool) {
+	return encodeAs(p, &columnar.Leaf{Kind: kind, Bits: 64, Width: 8})
 }
 
 // encodeAs returns the value as a column holds it, or nil for NULL.
 // A number or a date must have its usual spelling, so that nothing is lost.
-func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
-	switch text := unescape(p.Value); {
-	case p.Value == nullPartition, p.Value == nullWord && leaf.Kind != columnar.String && !p.AsStored:
+func encodeAs(p listing.PartitionValue, leaf *columnar.Leaf) (value []byte, ok bool) {
+	switch text := p.Text(); {
+	case p.Value == hive.Null, p.Value == listing.NullWord && leaf.Kind != columnar.String && !p.AsStored:
 		return nil, true
 	case leaf.Kind == columnar.Bool && text == "true":
 		return []byte{1}, true
@@ -109,8 +52,8 @@ func (p PartitionValue) encodeAs(leaf *columnar.Leaf) (value []byte, ok bool) {
 // leaveStoredPartitions takes from the files the partition values of columns that
 // all of them store as well, as Polars has them do. The files know such a
 // column's type, and a path does not. It returns, by name, why a column has no one meaning.
-func leaveStoredPartitions(ctx context.Context, files []File, footers []*parquet.File) (map[string]error, error) {
-	conflicts := leaveTablesDirectories(files, footers)
+func leaveStoredPartitions(ctx context.Context, files []listing.File, footers []*parquet.File) (map[string]error, error) {
+	conflicts := listing.LeaveTablesDirectories(files, footers)
 	for _, first := range files[0].Partition {
 		if slices.ContainsFunc(footers, func(f *parquet.File) bool { return f.Schema.Find(first.Name) < 0 }) {
 			continue
@@ -128,45 +71,22 @@ func leaveStoredPartitions(ctx context.Context, files []File, footers []*parquet
 				"correct one, or list the files in an @FILE that declares the columns, which reads what they hold", files[at].URL, first.Name, zone)
 		}
 		for i, f := range files {
-			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), first.sameColumn)
+			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), first.SameColumn)
 		}
 	}
 	return conflicts, nil
 }
 
-// leaveTablesDirectories is for the directories in which a job puts the partitions of a Delta or an Iceberg table. They are no
-// columns. Iceberg's files have all columns themselves. Delta's lack some, so a job that reads every column is refused.
-func leaveTablesDirectories(files []File, footers []*parquet.File) map[string]error {
-	conflicts := map[string]error{}
-	for i, f := range files {
-		if len(f.Partition) == 0 || !inTable.MatchString(f.URL) {
-			continue
-		}
-		own := partitionsAtEnd(path.Dir(f.URL))
-		if hasFieldIDs(footers[i]) {
-			files[i].Partition = slices.DeleteFunc(slices.Clone(f.Partition), func(p PartitionValue) bool { return slices.Contains(own, p) })
-			continue
-		}
-		for _, p := range f.Partition {
-			if slices.Contains(own, p) {
-				conflicts[p.Name] = fmt.Errorf("the partition columns of %s are only in its Delta table's log: "+
-					"give the Python package the table or a result's dataset(), or choose the columns to read", f.URL)
-			}
-		}
-	}
-	return conflicts
-}
-
 // partitionColumns returns the columns that the files' partition values make, and the names of those whose types are guesses.
-func partitionColumns(files []File, footers []*parquet.File, declared declaration) (_ *columnar.Schema, guessed []string, _ error) {
+func partitionColumns(files []listing.File, footers []*parquet.File, declared listing.Declaration) (_ *columnar.Schema, guessed []string, _ error) {
 	first := files[0]
-	values := make([][]*PartitionValue, len(first.Partition))
+	values := make([][]*listing.PartitionValue, len(first.Partition))
 	for _, f := range files {
 		for i, p := range f.Partition {
-			if slices.IndexFunc(f.Partition, p.sameColumn) != i {
+			if slices.IndexFunc(f.Partition, p.SameColumn) != i {
 				return nil, nil, fmt.Errorf("%s has two values for the partition column %q", f.URL, p.Name)
 			}
-			column := slices.IndexFunc(first.Partition, p.sameColumn)
+			column := slices.IndexFunc(first.Partition, p.SameColumn)
 			if column < 0 {
 				return nil, nil, unevenPartitions(first, f)
 			}
@@ -184,10 +104,10 @@ func partitionColumns(files []File, footers []*parquet.File, declared declaratio
 			spec = columnar.Spec{Kind: partitionKind(column), Width: 8}
 		}
 		spec.Name, spec.Nullable = name, true
-		if specs[i] = spec; columnar.Flat(declared.typed...).Find(name) >= 0 {
+		if specs[i] = spec; columnar.Flat(declared.Typed...).Find(name) >= 0 {
 			continue
 		}
-		if err := settleNullWord(column, spec.Kind, len(declared.names) > 0); err != nil {
+		if err := settleNullWord(column, spec.Kind, len(declared.Names) > 0); err != nil {
 			return nil, nil, err
 		}
 		if !isRecorded {
@@ -199,11 +119,11 @@ func partitionColumns(files []File, footers []*parquet.File, declared declaratio
 
 // recordedType returns the type that a partition column had in the jobs that wrote the files, given each file's value.
 // Of several it is the widest, if that holds every value. A file with a NULL has a say only if all have.
-func recordedType(column []*PartitionValue, footers []*parquet.File) (widest columnar.Spec, ok bool) {
-	allNull, seen := !slices.ContainsFunc(column, isKnown), map[string]bool{}
+func recordedType(column []*listing.PartitionValue, footers []*parquet.File) (widest columnar.Spec, ok bool) {
+	allNull, seen := !slices.ContainsFunc(column, (*listing.PartitionValue).IsKnown), map[string]bool{}
 	for i, p := range column {
 		record := hive.RecordOf(footers[i])
-		if seen[record] || !isKnown(p) && !allNull {
+		if seen[record] || !p.IsKnown() && !allNull {
 			continue
 		}
 		seen[record] = true
@@ -217,30 +137,28 @@ func recordedType(column []*PartitionValue, footers []*parquet.File) (widest col
 		return widest, false
 	}
 	leaf := &columnar.Flat(widest).Leaves[0]
-	return widest, !slices.ContainsFunc(column, func(p *PartitionValue) bool { _, fits := p.encodeAs(leaf); return !fits })
+	return widest, !slices.ContainsFunc(column, func(p *listing.PartitionValue) bool { _, fits := encodeAs(*p, leaf); return !fits })
 }
 
-// settleNullWord decides what nullWord means in a column that was given no type.
+// settleNullWord decides what NullWord means in a column that was given no type.
 // It is NULL, except among strings, where only a declaration makes it the word.
-func settleNullWord(column []*PartitionValue, kind columnar.Kind, declared bool) error {
-	amongStrings := kind == columnar.String && slices.ContainsFunc(column, isKnown)
+func settleNullWord(column []*listing.PartitionValue, kind columnar.Kind, declared bool) error {
+	amongStrings := kind == columnar.String && slices.ContainsFunc(column, (*listing.PartitionValue).IsKnown)
 	for _, p := range column {
 		switch {
-		case p.Value != nullWord:
+		case p.Value != listing.NullWord:
 		case !amongStrings:
-			p.Value = nullPartition
+			p.Value = hive.Null
 		case !declared:
 			return fmt.Errorf("the partition %s=NULL is among strings, where some writers mean NULL by it and others the word: "+
-				"for NULL, rename it to %[1]s=%s, and for the word, declare %[1]s:string in the %[3]s line of an @FILE", p.Name, nullPartition, columnsMark)
+				"for NULL, rename it to %[1]s=%s, and for the word, declare %[1]s:string in the %[3]s line of an @FILE", p.Name, hive.Null, listing.ColumnsMark)
 		}
 	}
 	return nil
 }
 
-func isKnown(p *PartitionValue) bool { return p.Value != nullPartition && p.Value != nullWord }
-
-func unevenPartitions(a, b File) error {
-	names := func(f File) (names []string) {
+func unevenPartitions(a, b listing.File) error {
+	names := func(f listing.File) (names []string) {
 		for _, p := range f.Partition {
 			names = append(names, p.Name)
 		}
@@ -251,10 +169,10 @@ func unevenPartitions(a, b File) error {
 }
 
 // partitionKind returns the type of a column with these values.
-func partitionKind(values []*PartitionValue) columnar.Kind {
+func partitionKind(values []*listing.PartitionValue) columnar.Kind {
 	for _, kind := range []columnar.Kind{columnar.Int, columnar.Date} {
-		misfit := func(p *PartitionValue) bool { _, ok := p.encode(kind); return !ok }
-		if slices.ContainsFunc(values, isKnown) && !slices.ContainsFunc(values, misfit) {
+		misfit := func(p *listing.PartitionValue) bool { _, ok := encode(*p, kind); return !ok }
+		if slices.ContainsFunc(values, (*listing.PartitionValue).IsKnown) && !slices.ContainsFunc(values, misfit) {
 			return kind
 		}
 	}
@@ -278,7 +196,7 @@ func MatchTypes(tables [2]*Table, fields [2]int) {
 func (t *Table) adoptType(field int, other columnar.Field) bool {
 	for _, spec := range columnar.NamedTypes {
 		spec.Name, spec.Nullable = t.Schema.Fields[field].Name, true
-		typed, fits := columnar.Flat(spec), t.Columns[field].guessed
+		typed, fits := columnar.Flat(spec), slices.ContainsFunc(t.guessed, func(name string) bool { return t.Schema.Find(name) == field })
 		for i := 0; i < len(t.Files) && fits; i++ {
 			fits = typed.Fields[0].SameType(other) && checkType(typed.Fields[0], &typed.Leaves[0], t.Files[i].File, t.Files[i].footer) == nil
 		}

@@ -11,23 +11,11 @@ import (
 	"strings"
 	"sync"
 
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 )
-
-// schemaMark begins the first line of a list whose table has a schema of its own, which follows as JSON.
-// The files then have no say in its columns: see columnar.Declared.
-const schemaMark = "#schema"
-
-// Declared returns that JSON, if the table has it.
-func (s Source) Declared() string {
-	if len(s.List) > 0 {
-		if text, found := strings.CutPrefix(s.List[0], schemaMark+"\t"); found {
-			return text
-		}
-	}
-	return ""
-}
 
 // Declare gives an Opener what Source.Declared returned for its table.
 func (o *Opener) Declare(text string) *Opener {
@@ -54,10 +42,10 @@ func (o *Opener) renamed(footer *parquet.File) (*columnar.Schema, error) {
 }
 
 // fitFiles gives t its declared columns. It leaves each file the partition values that count.
-func (t *Table) fitFiles(files []File, footers []*parquet.File) error {
+func (t *Table) fitFiles(files []listing.File, footers []*parquet.File) error {
 	d, err := t.Declare(t.Source.Declared()).declared()
 	if err != nil {
-		return fmt.Errorf("in the %s of %s, %w", schemaMark, t.Source, err)
+		return fmt.Errorf("in the %s of %s, %w", listing.SchemaMark, t.Source, err)
 	}
 	t.inspected = map[*columnar.Schema]*columnar.Schema{}
 	for _, footer := range footers {
@@ -69,10 +57,10 @@ func (t *Table) fitFiles(files []File, footers []*parquet.File) error {
 	if err != nil {
 		return err
 	}
-	var defaults []PartitionValue
+	var defaults []listing.PartitionValue
 	for _, field := range d.Fields {
 		if field.Default != nil {
-			defaults = append(defaults, PartitionValue{Name: field.Name, Value: *field.Default})
+			defaults = append(defaults, listing.PartitionValue{Name: field.Name, Value: *field.Default})
 		}
 	}
 	for i, f := range files {
@@ -81,31 +69,26 @@ func (t *Table) fitFiles(files []File, footers []*parquet.File) error {
 		}
 	}
 	t.Schema, t.whole = schema, schema
-	t.describeDeclared(files, footers)
+	t.Columns = annotation.DescribeDeclared(schema, t.inspected, t.annotated(files, footers))
 	for i, c := range t.Columns {
-		c.conflict = cmp.Or(conflicts[i], c.conflict)
+		c.SetConflict(cmp.Or(conflicts[i], c.Conflict()))
 	}
 	return nil
 }
 
-// fieldNamed is Schema.Find for the very name. A declared table may have two that differ only by case.
-func fieldNamed(s *columnar.Schema, name string) int {
-	return slices.IndexFunc(s.Fields, func(f columnar.Field) bool { return f.Name == name })
-}
-
 // constantsOf returns the first of some values for each column that a file lacks.
-func constantsOf(values []PartitionValue, file, table *columnar.Schema) (constants []PartitionValue, _ error) {
+func constantsOf(values []listing.PartitionValue, file, table *columnar.Schema) (constants []listing.PartitionValue, _ error) {
 	for _, p := range values {
-		if fieldNamed(file, p.Name) >= 0 || slices.ContainsFunc(constants, func(c PartitionValue) bool { return c.Name == p.Name }) {
+		if file.FindExactly(p.Name) >= 0 || slices.ContainsFunc(constants, func(c listing.PartitionValue) bool { return c.Name == p.Name }) {
 			continue
 		}
-		field := fieldNamed(table, p.Name)
+		field := table.FindExactly(p.Name)
 		if field < 0 {
-			return nil, fmt.Errorf("has a value for %q, which is no column of %s", p.Name, schemaMark)
+			return nil, fmt.Errorf("has a value for %q, which is no column of %s", p.Name, listing.SchemaMark)
 		}
 		p.AsStored = true
 		column := table.Fields[field]
-		if _, fits := p.encodeAs(&table.Leaves[column.First]); fits && !column.Nested {
+		if _, fits := encodeAs(p, &table.Leaves[column.First]); fits && !column.Nested {
 			constants = append(constants, p)
 		} else if table.Leaves[column.First].Kind != columnar.Null { // which a column in conflict is
 			return nil, fmt.Errorf("lacks the column %q, and cannot be given the value %.100q as %.100s: rewrite the table's files", p.Name, p.Value, column.Type)
@@ -140,78 +123,4 @@ func encodeStored(text string, leaf *columnar.Leaf) (value []byte, ok bool) {
 		return binary.LittleEndian.AppendUint64(nil, uint64(n))[:leaf.Width], err == nil
 	}
 	return nil, false
-}
-
-// describeDeclared is describe for a declared table. A writer's metadata is about the column as that writer
-// knew it, so it is dropped if any file has the column in another type than the table, or if the files disagree.
-// What the declared type does not show is always kept: the calendar, and Spark's variants, intervals and collations.
-// Categories never are: the table's column is a string, to which any other writer may add any text.
-func (t *Table) describeDeclared(files []File, footers []*parquet.File) {
-	for _, field := range t.Schema.Fields {
-		t.Columns = append(t.Columns, newColumn(field.Name))
-	}
-	withoutRequired := func(f columnar.Field) string { return strings.ReplaceAll(f.Type, "required ", "") }
-	types, columnsOf, changed := t.Schema.Types(), map[*columnar.Schema][]*Column{}, map[*Column]bool{}
-	renamed := map[*columnar.Schema][]columnar.Type{}
-	for stored, own := range t.inspected {
-		columnsOf[stored], renamed[stored] = make([]*Column, len(own.Fields)), own.Types()
-		for i, was := range stored.Types() {
-			if place := fieldNamed(t.Schema, own.Fields[i].Name); place >= 0 {
-				c, differs := t.Columns[place], withoutRequired(own.Fields[i]) != withoutRequired(t.Schema.Fields[place])
-				columnsOf[stored][i], c.widened = c, c.widened || differs && !own.Fields[i].Nested
-				changed[c] = changed[c] || differs || !sameMembers(was, types[place])
-			}
-		}
-	}
-	var w *parsedFooter
-	withRows, withoutNulls := 0, map[*Column]int{} // counts of files
-	for i, footer := range footers {
-		if footer.Rows == 0 {
-			continue
-		}
-		w, withRows = parseFooter(footer, w), withRows+1
-		for field, c := range columnsOf[footer.Schema] {
-			if c == nil || footer.AllNull(field) {
-				continue
-			}
-			if !changed[c] {
-				if c.conflict = cmp.Or(c.conflict, c.read(w, field)); c.conflict != nil && len(c.spark) == 0 {
-					bare := newColumn(c.name)
-					bare.assertions, bare.calendar, bare.sparkVersion = c.assertions, c.calendar, c.sparkVersion
-					bare.rebased, bare.mixedTimes = c.rebased, c.mixedTimes
-					delete(bare.assertions, pandasZoneTopic)
-					changed[c], *c = true, *bare
-				}
-			}
-			if changed[c] {
-				declared := renamed[footer.Schema][field]
-				c.conflict = cmp.Or(c.conflict, c.readCalendar(w, field, declared), c.readSpark(w, w.types[field], declared))
-				c.sparkHint = sparkHint{}
-			}
-			if !w.hasNulls(field) {
-				withoutNulls[c]++
-			}
-		}
-		for _, p := range files[i].Partition {
-			field := t.Schema.Find(p.Name)
-			t.Columns[field].readPartition(p, &t.Schema.Leaves[t.Schema.Fields[field].First], files[i].URL)
-		}
-	}
-	for i, c := range t.Columns {
-		if stated, wasInt96 := c.calendar[int96Topic]; wasInt96 && changed[c] {
-			delete(c.calendar, int96Topic)
-			c.conflict = cmp.Or(c.conflict, c.calendar.add(datesTopic, stated))
-		}
-		c.dropCategories()
-		if withoutNulls[c] < withRows {
-			t.Columns[i] = c.Padded()
-		}
-	}
-}
-
-// sameMembers reports whether the structs in two types have the same names in the same order.
-func sameMembers(a, b columnar.Type) bool {
-	return slices.EqualFunc(a.Children, b.Children, func(x, y columnar.Type) bool {
-		return (a.Form != columnar.Struct || x.Name == y.Name) && sameMembers(x, y)
-	})
 }

@@ -7,27 +7,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/huge"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 	"lockstep/store"
 )
 
-// A Section is a bare Parquet file that shares a job's scratch object with others. Its row groups may lie anywhere
-// between theirs, and readers see them side by side. Its index has the number of its extents, the offset and the
-// length of each, all as varints, and then the bare file's own index.
-type Section struct {
-	Object lockstep.Scratch
-	// The index is Index, or if that is nil, so many Bytes of the object At some offset.
-	Index     []byte `json:",omitempty"`
-	At, Bytes int64  `json:",omitempty"`
-}
-
 // An Extent is a range of an object.
 type Extent struct{ Offset, Bytes int64 }
 
-// SectionIndex returns the index of a Section.
+// SectionIndex returns the index of a Section. It has the number of its extents, the offset and
+// the length of each, all as varints, and then the bare file's own index.
 func SectionIndex(extents []Extent, bare *parquet.Writer) []byte {
 	index := mem.AppendNumbers(nil, int64(len(extents)))
 	for _, e := range extents {
@@ -40,13 +33,13 @@ func SectionIndex(extents []Extent, bare *parquet.Writer) []byte {
 const ShortIndex = 384
 
 // OfSections returns the table of files that are Sections with one schema. There may be none.
-func OfSections(ctx context.Context, schema *columnar.Schema, files []File) (*Table, error) {
+func OfSections(ctx context.Context, schema *columnar.Schema, files []listing.File) (*Table, error) {
 	t := &Table{Opener: &Opener{Schema: schema, whole: schema, footers: map[string]*footer{}}, Files: make([]DataFile, len(files))}
 	for _, field := range schema.Fields {
-		t.Columns = append(t.Columns, &Column{name: field.Name})
+		t.Columns = append(t.Columns, annotation.Named(field.Name))
 	}
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(requestsAtOnce)
+	reads.SetLimit(listing.RequestsAtOnce)
 	for i, f := range files {
 		reads.Go(func() (err error) {
 			t.Files[i].footer, err = openSection(ctx, f, schema)
@@ -58,7 +51,7 @@ func OfSections(ctx context.Context, schema *columnar.Schema, files []File) (*Ta
 	}
 	for i, f := range files {
 		if s := f.Section; s.Bytes > ShortIndex {
-			f.Section = &Section{Object: s.Object, At: s.At, Bytes: s.Bytes}
+			f.Section = &listing.Section{Object: s.Object, At: s.At, Bytes: s.Bytes}
 		}
 		file := &t.Files[i]
 		file.File, t.footers[f.URL] = f, &footer{file: file.footer}
@@ -69,7 +62,7 @@ func OfSections(ctx context.Context, schema *columnar.Schema, files []File) (*Ta
 	return t, nil
 }
 
-func openSection(ctx context.Context, f File, schema *columnar.Schema) (*parquet.File, error) {
+func openSection(ctx context.Context, f listing.File, schema *columnar.Schema) (*parquet.File, error) {
 	in := mem.Cursor{Rest: f.Section.Index}
 	if in.Rest == nil {
 		in.Rest = make([]byte, f.Section.Bytes)
@@ -85,7 +78,7 @@ func openSection(ctx context.Context, f File, schema *columnar.Schema) (*parquet
 }
 
 // loadSection is Load. Only the index says where the bytes are, so it comes first.
-func (o *Opener) loadSection(ctx context.Context, f File, from, to int64) (*parquet.View, error) {
+func (o *Opener) loadSection(ctx context.Context, f listing.File, from, to int64) (*parquet.View, error) {
 	footer, err := o.footer(ctx, f)
 	if err == nil {
 		footer, err = footer.Holding(ctx, from, huge.Make[byte](int(to-from), int(to-from)))

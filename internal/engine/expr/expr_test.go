@@ -10,7 +10,6 @@ import (
 
 	"lockstep/internal/data/columnar"
 	ct "lockstep/internal/data/columnar/columnartest"
-	"lockstep/internal/data/parquet"
 	"lockstep/internal/exactjson"
 )
 
@@ -229,8 +228,8 @@ func TestBoundsRuleOutRowGroups(t *testing.T) {
 		{call(OpEqual, as(Integer, s), number(5)), "x", "x", false, true},
 	} {
 		_, schema, b := columnOf(t, c.e.onlyInput().Type.Kind, c.least, c.greatest)
-		bounds := parquet.Bounds{Values: true, Nulls: c.extra, NaNs: c.extra, Least: b.Columns[0].Bytes(0), Greatest: b.Columns[0].Bytes(1)}
-		if got := must(NewPruner(c.e, schema)).MayPass(1, func([]int) []parquet.Bounds { return []parquet.Bounds{bounds} }); got[0] != c.want {
+		bounds := columnar.Bounds{Values: true, Nulls: c.extra, NaNs: c.extra, Least: b.Columns[0].Bytes(0), Greatest: b.Columns[0].Bytes(1)}
+		if got := must(NewPruner(c.e, schema)).MayPass(1, func([]int) []columnar.Bounds { return []columnar.Bounds{bounds} }); got[0] != c.want {
 			t.Errorf("case %d: got %v", n, got[0])
 		}
 	}

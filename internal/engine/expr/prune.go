@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/parquet"
 )
 
 // A Pruner tells from statistics where a condition cannot be true. One goroutine owns it.
@@ -22,11 +21,13 @@ func NewPruner(condition *Expr, input *columnar.Schema) (*Pruner, error) {
 }
 
 // Statistics returns the bounds, in each of some row groups, of the field or the member that has a Path. It returns nil if it knows none.
-type Statistics func(path []int) []parquet.Bounds
+type Statistics func(path []int) []columnar.Bounds
 
 // StatisticsOf returns those of a file, which has them only for whole fields.
-func StatisticsOf(file *parquet.View) Statistics {
-	return func(path []int) []parquet.Bounds {
+func StatisticsOf(file interface {
+	Bounds(field int) []columnar.Bounds
+}) Statistics {
+	return func(path []int) []columnar.Bounds {
 		if len(path) > 1 {
 			return nil
 		}
@@ -86,7 +87,7 @@ func (c compiler) outlook(e *Expr, want int64) outlook {
 func (v *vector) is(want int64) bool { return !v.isNull(0) && v.ints[0] == want }
 
 // boundsTest returns whether a condition on one input may be want within some bounds. It runs the condition's own kernels on them.
-func (c compiler) boundsTest(e, input *Expr, want int64) func(parquet.Bounds) bool {
+func (c compiler) boundsTest(e, input *Expr, want int64) func(columnar.Bounds) bool {
 	var reader leafReader
 	var stored columnar.Column
 	leaf, values := c.input.Leaves[c.layout(input.Path()).first], new(vector)
@@ -94,7 +95,7 @@ func (c compiler) boundsTest(e, input *Expr, want int64) func(parquet.Bounds) bo
 	ofNull := c.compile(e)
 	c.given = values
 	ofValue, ofRange := c.compile(e), c.rangeTest(e, want)
-	return func(b parquet.Bounds) bool {
+	return func(b columnar.Bounds) bool {
 		switch {
 		case b.Nulls && ofNull(nil, All(1)).is(want):
 			return true

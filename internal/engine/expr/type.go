@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/annotation"
 )
 
 // A Kind is one of DuckDB's types, without its parameters. Plans store its number, so a new one goes last.
@@ -84,15 +84,15 @@ type Type struct {
 	// Required says which Children cannot be NULL. It is kept only in a variant, whose readers insist on it.
 	Required []bool `json:",omitempty"`
 
-	meaning *table.Column
+	meaning *annotation.Column
 }
 
 // Meaning returns what the footers add to the type and its parts, such as the unit of a duration, or nil. Package meaning
 // keeps it while a query is bound, and spells out in the tree whatever follows from it. So Equal ignores it, and no plan has it.
-func (t Type) Meaning() *table.Column { return t.meaning }
+func (t Type) Meaning() *annotation.Column { return t.meaning }
 
 // WithMeaning returns the type with another Meaning.
-func (t Type) WithMeaning(c *table.Column) Type {
+func (t Type) WithMeaning(c *annotation.Column) Type {
 	t.meaning = c
 	return t
 }

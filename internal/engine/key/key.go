@@ -16,7 +16,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/engine/where"
 )
 
 // Format says how to read one table's keys. Goroutines may share it.
@@ -27,23 +26,28 @@ type Format struct {
 	components []component
 	seed       uint64
 	scale      uint64 // see Places
-	filter     *where.Filter
+	filter     Filter
 }
 
-// Filter makes Read reject the rows for which an expression is not true. The arguments are those of where.Compile.
-func (f *Format) Filter(expression string, s, own *columnar.Schema) (err error) {
-	f.filter, err = where.Compile(expression, s, own)
-	return err
+// A Filter is a condition on the rows of one schema, as a where.Filter is.
+type Filter interface {
+	// Fields returns those that it reads, in order.
+	Fields() []int
+	// Reject appends the rows of b that do not pass.
+	Reject(rows []int32, b *columnar.Batch) []int32
 }
 
-// SetFilter is Filter for one that is compiled already, or nil.
-func (f *Format) SetFilter(filter *where.Filter) { f.filter = filter }
+// SetFilter makes Read reject the rows that do not pass a filter.
+func (f *Format) SetFilter(filter Filter) { f.filter = filter }
 
-// Filters reports whether there is such an expression.
+// Filters reports whether there is such a filter.
 func (f *Format) Filters() bool { return f.filter != nil }
 
 // Needs returns the fields that Read looks at. The keys come first.
 func (f *Format) Needs() []int {
+	if f.filter == nil {
+		return slices.Clone(f.Fields)
+	}
 	others := slices.DeleteFunc(f.filter.Fields(), func(field int) bool { return slices.Contains(f.Fields, field) })
 	return slices.Concat(f.Fields, others)
 }
@@ -87,9 +91,9 @@ func Pair(left, right *columnar.Schema, on []string, seed uint64) ([2]*Format, e
 	return formats, nil
 }
 
-// KeysOnly returns the format of batches that hold only the fields that it Needs, whose schema is s.
-func (f *Format) KeysOnly(s *columnar.Schema) *Format {
-	only := &Format{components: slices.Clone(f.components), seed: f.seed, scale: f.scale, filter: f.filter.On(s)}
+// KeysOnly returns the format of batches that hold only the fields that it Needs. It has no filter.
+func (f *Format) KeysOnly() *Format {
+	only := &Format{components: slices.Clone(f.components), seed: f.seed, scale: f.scale}
 	for i := range only.components {
 		only.Fields = append(only.Fields, i)
 		only.components[i].column = i
@@ -121,7 +125,9 @@ func (f *Format) isWord() bool { return len(f.components) == 1 && f.components[0
 // Read replaces k with the keys of b's rows.
 func (f *Format) Read(b *columnar.Batch, k *Keys) {
 	k.reset(b.Rows())
-	k.Rejected = f.filter.Reject(k.Rejected[:0], b)
+	if k.Rejected = k.Rejected[:0]; f.filter != nil {
+		k.Rejected = f.filter.Reject(k.Rejected, b)
+	}
 	for _, row := range k.Rejected {
 		k.Null[row] = true
 	}

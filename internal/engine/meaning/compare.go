@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/engine/expr"
 )
 
@@ -78,7 +78,7 @@ var errTwoOrders = errors.New("ordered categories can be compared only with one 
 // ranked returns values whose stored forms are in the order of their categories, and a function that gives one of those its own form again.
 func ranked(values []*expr.Expr) (_ []*expr.Expr, restore func(*expr.Expr) *expr.Expr, _ error) {
 	isNoInteger := func(v *expr.Expr) bool { return hasSay(v) && !Of(v).IsBignum() && !v.Type.IsInteger() }
-	if slices.ContainsFunc(mapped(values, Of), (*table.Column).IsBignum) && !slices.ContainsFunc(values, isNoInteger) {
+	if slices.ContainsFunc(mapped(values, Of), (*annotation.Column).IsBignum) && !slices.ContainsFunc(values, isNoInteger) {
 		return mapped(values, func(v *expr.Expr) *expr.Expr {
 			return expr.Numbered(must(expr.Cast(v, expr.Type{Kind: expr.Varchar})))
 		}), expr.Unnumbered, nil

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strconv"
 
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/engine/expr"
 )
 
@@ -96,7 +96,7 @@ func besideRecentDates(args []*expr.Expr) []*expr.Expr {
 
 // computed gives its meaning to a value that is made from some others. A time keeps their calendar, and their zone if it has one.
 func computed(e *expr.Expr, from ...*expr.Expr) *expr.Expr {
-	c := table.Computed(mapped(from, Of)...)
+	c := annotation.Computed(mapped(from, Of)...)
 	for _, v := range from {
 		if isZoned(e) && isZoned(v) {
 			c = Of(v).Loosened()
@@ -124,12 +124,12 @@ func isSpan(e *expr.Expr) bool { return Of(e).IsSpan() }
 // ofSpans is Call for operands of which some are durations. A constant that is added to one counts its units.
 func ofSpans(f expr.Entry, args []*expr.Expr) (_ *expr.Expr, err error) {
 	op := f.Name
-	var ratio *table.Column
+	var ratio *annotation.Column
 	first, last := isSpan(args[0]), isSpan(args[len(args)-1])
 	switch divides := isDivision(op); {
 	case f.Meaning == expr.Adds, divides && first && last:
 		if divides {
-			ratio = table.Plain
+			ratio = annotation.Plain
 		}
 		if args, err = Aligned(args...); err != nil {
 			return nil, err
@@ -138,7 +138,7 @@ func ofSpans(f expr.Entry, args []*expr.Expr) (_ *expr.Expr, err error) {
 			return Call(op, args...)
 		}
 	case divides && last: // a rate for each of its units
-		ratio = table.Plain
+		ratio = annotation.Plain
 	case divides, f.Meaning == expr.Multiplies && first != last, f.Meaning == expr.KeepsUnit && first:
 	case !slices.ContainsFunc(args, func(v *expr.Expr) bool { return isSpan(v) && !Of(v).IsScaled() }): // Those are numbers.
 		return Call(op, mapped(args, asNumber)...)
@@ -217,7 +217,7 @@ func castBy(build func(*expr.Expr, expr.Type) (*expr.Expr, error), e *expr.Expr,
 		return nil, err
 	}
 	if e.Type.Kind == expr.Varchar && to.Kind == expr.Date && hasSay(e) { // Text may name any day.
-		return with(cast, table.Plain.Proleptic()), nil
+		return with(cast, annotation.Plain.Proleptic()), nil
 	}
 	return computed(cast, e), nil
 }

@@ -18,6 +18,7 @@ import (
 	"context"
 	"fmt"
 
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 )
@@ -32,16 +33,16 @@ func TypesOf(ctx context.Context, t *table.Table) []expr.Type {
 }
 
 // Of returns what e's values mean.
-func Of(e *expr.Expr) *table.Column {
+func Of(e *expr.Expr) *annotation.Column {
 	if e.Op == expr.OpNull {
-		return table.Nulls
+		return annotation.Nulls
 	}
 	if e.Type.HasDates() {
 		if c, _ := e.Constant(); c.Old {
-			return table.Plain.Proleptic()
+			return annotation.Plain.Proleptic()
 		}
 	}
-	return cmp.Or(e.Type.Meaning(), table.Plain)
+	return cmp.Or(e.Type.Meaning(), annotation.Plain)
 }
 
 // TypeOf returns the type of a column that has e's values.
@@ -60,7 +61,7 @@ func literalsOf(e *expr.Expr) []string {
 	return Of(e).Literals()
 }
 
-func with(e *expr.Expr, c *table.Column) *expr.Expr {
+func with(e *expr.Expr, c *annotation.Column) *expr.Expr {
 	meant := *e
 	meant.Type = e.Type.WithMeaning(c)
 	return &meant
@@ -120,7 +121,7 @@ func proleptic(e *expr.Expr) *expr.Expr {
 }
 
 // sparedLeaves says of each leaf of a type whether it is in the calendar of SQL already.
-func sparedLeaves(t expr.Type, c *table.Column) (spared []bool) {
+func sparedLeaves(t expr.Type, c *annotation.Column) (spared []bool) {
 	if t.Children == nil {
 		return []bool{!c.HasLegacyCalendar()}
 	}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/parquet-go/parquet-go/format"
 
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 )
 
@@ -22,7 +22,7 @@ func Describable(columns []*expr.Expr, fields []columnar.Field) {
 			e = expr.Column(e.Index, withWidths(e.Type, &widths).WithMeaning(Of(e)))
 		}
 		if Of(e).IsScaled() || isSum(e) { // A factor may have changed its unit. For sums, see Narrowed.
-			e = with(e, table.Plain)
+			e = with(e, annotation.Plain)
 		}
 		// A footer's calendar for INT96 holds only for what is still stored so.
 		if Of(e).HasLegacyInt96() && !slices.ContainsFunc(schema.Leaves, func(l columnar.Leaf) bool { return l.Physical == format.Int96 }) {
@@ -40,10 +40,10 @@ func Describable(columns []*expr.Expr, fields []columnar.Field) {
 // inFootersCalendar gives one calendar to the dates of all columns. What is old only as an INT96 may keep its own.
 func inFootersCalendar(columns []*expr.Expr) []*expr.Expr {
 	meanings := mapped(columns, Of)
-	if !table.HaveOneCalendar(meanings) {
+	if !annotation.HaveOneCalendar(meanings) {
 		return mapped(columns, proleptic)
 	}
-	if !slices.ContainsFunc(meanings, (*table.Column).HasLegacyDates) {
+	if !slices.ContainsFunc(meanings, (*annotation.Column).HasLegacyDates) {
 		return columns
 	}
 	keepsOwn := func(e *expr.Expr) bool { return Of(e).HasLegacyInt96() && !Of(e).HasLegacyDates() }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/engine/expr"
 )
 
@@ -28,7 +28,7 @@ type Ratios struct {
 func (r *Ratios) Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 	if (isDivision(op) || op == expr.OpMultiply) && slices.ContainsFunc(args, isTrueRatio) {
 		r.MetFactor = true
-		return nil, table.ErrUnconverted
+		return nil, annotation.ErrUnconverted
 	}
 	if !r.True || ratioOf(op, args) == nil || slices.ContainsFunc(args, func(v *expr.Expr) bool { return !isSpan(v) || Of(v).IsScaled() }) {
 		return Call(op, args...)
@@ -38,7 +38,7 @@ func (r *Ratios) Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return with(e, table.TrueRatio), nil
+	return with(e, annotation.TrueRatio), nil
 }
 
 // CheckConverted refuses values that come from a ratio of stored numbers, if no factor has made up for their units.
@@ -52,21 +52,21 @@ func checkRatios(values []*expr.Expr) error {
 	if len(ratios) > 0 && slices.ContainsFunc(values, func(v *expr.Expr) bool {
 		return Of(v).Missing() != Of(ratios[0]).Missing() && !Of(v).IsNull() && factor(v) != 0
 	}) {
-		return table.ErrUnconverted
+		return annotation.ErrUnconverted
 	}
 	return nil
 }
 
 // ratioOf returns the meaning of a ratio of durations in different units, or of such a ratio's product or quotient, as in ms / s / 1000.
 // For any other call it returns nil.
-func ratioOf(op expr.Op, args []*expr.Expr) *table.Column {
+func ratioOf(op expr.Op, args []*expr.Expr) *annotation.Column {
 	if len(args) != 2 || !isDivision(op) && op != expr.OpMultiply {
 		return nil
 	}
 	a, b := Of(args[0]), Of(args[1])
 	switch first, second := a.CheckConverted() != nil, b.CheckConverted() != nil; {
 	case isDivision(op) && a.Unit() > 0 && b.Unit() > 0 && a.Unit() != b.Unit():
-		return table.Ratio(a, b)
+		return annotation.Ratio(a, b)
 	case isDivision(op) && first:
 		return a.Times(1 / factor(args[1]))
 	case isDivision(op) && second:

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strconv"
 
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/engine/expr"
 )
 
@@ -23,17 +23,17 @@ func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
 		return nil, err
 	}
 	values = countingUnits(values)
-	var all *table.Column
+	var all *annotation.Column
 	for _, v := range values {
 		switch c := Of(v); {
 		case !hasSay(v):
 		case all == nil:
 			all = c
 		default:
-			if err := table.Alike(all, c); err != nil {
+			if err := annotation.Alike(all, c); err != nil {
 				return nil, fmt.Errorf("%w, or cast them to use the stored values", err)
 			}
-			all = table.United(all, c, false)
+			all = annotation.United(all, c, false)
 		}
 	}
 	isNoCode := func(v *expr.Expr) bool {
@@ -46,7 +46,7 @@ func Aligned(values ...*expr.Expr) ([]*expr.Expr, error) {
 	return values, nil
 }
 
-func coded(c *table.Column) error {
+func coded(c *annotation.Column) error {
 	return fmt.Errorf("%v, and this would use the number or the bytes that store it: if that is meant, first cast it to BIGINT or BLOB", c)
 }
 
@@ -79,7 +79,7 @@ func inOneCalendar(values []*expr.Expr) []*expr.Expr {
 				v = with(cast, nil)
 			}
 		}
-		return !v.Type.Equal(t) && (t.Kind == expr.Date || !isConstant(v)) || Of(v).HasProlepticCalendar() || table.Alike(Of(values[i]), Of(v)) != nil
+		return !v.Type.Equal(t) && (t.Kind == expr.Date || !isConstant(v)) || Of(v).HasProlepticCalendar() || annotation.Alike(Of(values[i]), Of(v)) != nil
 	}
 	if !slices.ContainsFunc(values, differs) {
 		return mapped(values, besideComputed(values))
@@ -91,7 +91,7 @@ func inOneCalendar(values []*expr.Expr) []*expr.Expr {
 // If converting the first could fail, they stay, and the job fails only if a computed one is old.
 func besideComputed(values []*expr.Expr) func(*expr.Expr) *expr.Expr {
 	meanings := mapped(values, Of)
-	if slices.ContainsFunc(meanings, (*table.Column).IsOfAnyAge) && !slices.ContainsFunc(meanings, func(c *table.Column) bool { return !c.IsConvertible() }) {
+	if slices.ContainsFunc(meanings, (*annotation.Column).IsOfAnyAge) && !slices.ContainsFunc(meanings, func(c *annotation.Column) bool { return !c.IsConvertible() }) {
 		return proleptic
 	}
 	return func(v *expr.Expr) *expr.Expr {
@@ -108,7 +108,7 @@ func convertedByHand(values []*expr.Expr) ([]*expr.Expr, error) {
 	if i < 0 {
 		return values, nil
 	}
-	scaled, target := Of(values[i]), table.Plain
+	scaled, target := Of(values[i]), annotation.Plain
 	differs := func(v *expr.Expr) bool {
 		return hasSay(v) && !isInAnyUnit(v) && (!isSpan(v) || Of(v).Unit() != scaled.Unit())
 	}
@@ -118,7 +118,7 @@ func convertedByHand(values []*expr.Expr) ([]*expr.Expr, error) {
 	for _, v := range values {
 		switch c := Of(v); {
 		case !c.IsSpan(), c.IsScaled() && c.Unit() == scaled.Unit():
-		case !table.ScaledToOneUnit(scaled, c):
+		case !annotation.ScaledToOneUnit(scaled, c):
 			return nil, fmt.Errorf("%v and %v, and it is not clear whether a factor converts their units: cast both to BIGINT and convert them", scaled, c)
 		case !c.IsScaled():
 			target = c.Loosened().Scaled(1)
@@ -134,7 +134,7 @@ func convertedByHand(values []*expr.Expr) ([]*expr.Expr, error) {
 
 // inOneUnit gives durations the finest of their units.
 func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
-	finest := table.Plain
+	finest := annotation.Plain
 	for _, v := range values {
 		if unit := Of(v).Unit(); unit > 0 && (finest.Unit() == 0 || unit < finest.Unit()) {
 			finest = Of(v)
@@ -143,7 +143,7 @@ func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
 	values = slices.Clone(values)
 	for i, v := range values {
 		c := Of(v)
-		if c.Unit() == 0 || table.Alike(finest, c) == nil {
+		if c.Unit() == 0 || annotation.Alike(finest, c) == nil {
 			continue
 		}
 		if factor := int64(c.Unit() / finest.Unit()); factor > 1 {
@@ -176,7 +176,7 @@ func countingUnits(values []*expr.Expr) []*expr.Expr {
 }
 
 // United returns the meaning of a column of some type that has the values that Aligned returned.
-func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
+func United(t expr.Type, values ...*expr.Expr) (*annotation.Column, error) {
 	isBignum := func(v *expr.Expr) bool { return v.Type.Kind == expr.Varchar && Of(v).IsBignum() }
 	isText := func(v *expr.Expr) bool {
 		return v.Type.Kind == expr.Varchar && hasSay(v) && Of(v).Literals() == nil && !isBignum(v)
@@ -184,7 +184,7 @@ func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
 	if i := slices.IndexFunc(values, isBignum); i >= 0 && !slices.ContainsFunc(values, isText) {
 		return Of(values[i]).Padded(), nil
 	}
-	var all *table.Column
+	var all *annotation.Column
 	var rest []*expr.Expr
 	for _, v := range values {
 		c := Of(v)
@@ -202,11 +202,11 @@ func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
 		if all == nil {
 			all = c
 		}
-		if err := table.CheckUnited(all, c); err != nil {
+		if err := annotation.CheckUnited(all, c); err != nil {
 			return nil, err
 		}
 		if same := v.Type.Equal(t); all != c || !same {
-			all = table.United(all, c, same)
+			all = annotation.United(all, c, same)
 		}
 	}
 	if all == nil {
@@ -214,8 +214,8 @@ func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
 		if t.Kind != expr.Varchar || slices.ContainsFunc(rest, func(v *expr.Expr) bool { return !Of(v).IsNull() && literalsOf(v) == nil }) {
 			literals = nil
 		}
-		if all = table.Plain.InAnyUnit().OfLiterals(literals); !slices.ContainsFunc(rest, func(v *expr.Expr) bool { return !Of(v).IsNull() }) {
-			return table.Nulls, nil
+		if all = annotation.Plain.InAnyUnit().OfLiterals(literals); !slices.ContainsFunc(rest, func(v *expr.Expr) bool { return !Of(v).IsNull() }) {
+			return annotation.Nulls, nil
 		}
 	}
 	for _, v := range rest {
@@ -225,7 +225,7 @@ func United(t expr.Type, values ...*expr.Expr) (*table.Column, error) {
 }
 
 // admitting returns the meaning of a column of some type once it also has a NULL or a constant.
-func admitting(c *table.Column, t expr.Type, v *expr.Expr) *table.Column {
+func admitting(c *annotation.Column, t expr.Type, v *expr.Expr) *annotation.Column {
 	for _, text := range Of(v).Literals() {
 		c = admitting(c, t, expr.String(text))
 	}

@@ -16,6 +16,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/columnartest"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/index"
@@ -179,7 +180,7 @@ func lookUp(t *testing.T, in op.Rows, build []row, l plan.Lookup) (op.Rows, *pai
 
 // scanOf returns a source of the Parquet files in a directory, whose parts are small, and their pieces.
 func scanOf(t *testing.T, dir, where string) (*scan.Source, []scan.Piece) {
-	whole := must(table.Inspect(t.Context(), must(table.List(t.Context(), must(table.Named(dir))))))
+	whole := must(table.Inspect(t.Context(), must(listing.List(t.Context(), must(listing.Named(dir))))))
 	var pieces []scan.Piece
 	var base int64
 	for _, f := range whole.Files {

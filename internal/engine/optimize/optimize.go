@@ -16,8 +16,8 @@ import (
 	"fmt"
 	"slices"
 
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/meaning"
@@ -31,14 +31,14 @@ type Result struct {
 	// Scans are by the number of the table in Root. Each is read in one place at most.
 	Scans []*Scan
 	// Meanings has one for each field of the output.
-	Meanings []*table.Column
+	Meanings []*annotation.Column
 	Wider    *Wider
 }
 
 // Wider is the planner's.
 type Wider struct {
 	Misfit  *expr.Expr
-	Columns []*table.Column
+	Columns []*annotation.Column
 }
 
 // A Scan is one use of a table. Fields are numbered as in the whole table.

@@ -29,7 +29,7 @@ type Table struct {
 	Schema []byte
 	// Own is its table.Table.Own, which filters go by.
 	Own []byte `json:",omitempty"`
-	// Declared is its table.Source.Declared, by which its columns are found in its files.
+	// Declared is its listing.Source.Declared, by which its columns are found in its files.
 	Declared string `json:",omitempty"`
 	// Admitted says that none of its rows is refused for its size.
 	Admitted bool `json:",omitempty"`
@@ -152,7 +152,7 @@ type Write struct {
 	Unrounded []Unrounded `json:",omitempty"`
 }
 
-// Unrounded is a table.Unrounded.
+// Unrounded is a annotation.Unrounded.
 type Unrounded struct {
 	Leaf  int
 	Level uint8

@@ -5,7 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/engine/split"
 )
 
@@ -142,7 +142,7 @@ func (m *Morsel) Position() split.PositionSpan {
 
 // A Piece is rows of one file.
 type Piece struct {
-	table.File
+	listing.File
 	split.Span       // of the table
 	Base       int64 // the number in the table of the file's first row
 	// Offset and Bytes are the part of the file that is fetched ahead, in one request.

@@ -12,6 +12,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/ask"
@@ -73,7 +74,7 @@ func newWorld(t *testing.T, exchange lockstep.Exchange) *world {
 }
 
 func (w *world) piecesOf(dir string) (_ *columnar.Schema, pieces []plan.Piece) {
-	whole, base := must(table.Inspect(w.Context(), must(table.List(w.Context(), must(table.Named(dir)))))), int64(0)
+	whole, base := must(table.Inspect(w.Context(), must(listing.List(w.Context(), must(listing.Named(dir)))))), int64(0)
 	for _, f := range whole.Files {
 		p := plan.Piece{File: f.File, Base: base}
 		for _, g := range f.Groups {

@@ -7,7 +7,6 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
-	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/expr"
 )
 
@@ -96,7 +95,7 @@ func (p *predicate) testValues(c *columnar.Column, results []bool) (err error) {
 	return nil
 }
 
-func (p *predicate) mayPass(bounds []parquet.Bounds) (results []bool) {
+func (p *predicate) mayPass(bounds []columnar.Bounds) (results []bool) {
 	if p.condition == nil {
 		for _, b := range bounds {
 			results = append(results, p.null && b.Nulls || !p.null && b.Values)
@@ -109,7 +108,7 @@ func (p *predicate) mayPass(bounds []parquet.Bounds) (results []bool) {
 	}
 	pruner := p.pruners.take(func() *expr.Pruner { return must(expr.NewPruner(p.condition, p.stored)) })
 	defer p.pruners.give(pruner)
-	return pruner.MayPass(len(bounds), func([]int) []parquet.Bounds { return bounds })
+	return pruner.MayPass(len(bounds), func([]int) []columnar.Bounds { return bounds })
 }
 
 // spares holds at most one value for each goroutine that has used them at once.

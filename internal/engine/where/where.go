@@ -119,7 +119,7 @@ func (f *Filter) Reject(rows []int32, b *columnar.Batch) []int32 {
 // MayPass reports for each row group of a file whether its statistics and the
 // file's partition values leave it open that a row passes.
 func (f *Filter) MayPass(v *parquet.View) []bool {
-	bounds := make([][]parquet.Bounds, len(f.fields))
+	bounds := make([][]columnar.Bounds, len(f.fields))
 	for i, field := range f.fields {
 		bounds[i] = v.Bounds(field)
 	}

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"slices"
 
-	tables "lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/store"
 )
 
 // markPrefix is that of an object which a table has while it is being written. Lockstep reads no such table.
-func (t table) markPrefix() string { return t.name + "/" + tables.GensWork + "/" }
+func (t table) markPrefix() string { return t.name + "/" + listing.GensWork + "/" }
 
 func (t table) mark() string { return t.markPrefix() + "unfinished" }
 

@@ -95,7 +95,7 @@ def _with_casts(relation: duckdb.DuckDBPyRelation) -> duckdb.DuckDBPyRelation:
 
 
 def _order_notes(kinds: list[Any]) -> dict[str, str]:
-    """Returns a footer's entries for internal/data/table. As text, ENUMs and BIGNUMs do not have their order."""
+    """Returns a footer's entries for internal/data/annotation. As text, ENUMs and BIGNUMs do not have their order."""
     notes: dict[str, dict[int, object]] = {}
     for at, leaves in enumerate(map(_leaves, kinds)):
         if any(enums := [leaf.children[0][1] if leaf.id == "enum" else None for leaf in leaves]):

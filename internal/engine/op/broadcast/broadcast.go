@@ -243,7 +243,7 @@ func (t *Table) Lookup(l *plan.Lookup, in, out *columnar.Schema, batchBytes int)
 		return nil, errors.New("a lookup pads rows, but its set has fields that cannot be NULL")
 	}
 	m, err := pair.New(l, in, t.held, out, batchBytes)
-	return &Lookup{m, t, key.Of(in, l.Key, t.schema, t.key, t.seed).KeysOnly(nil)}, err
+	return &Lookup{m, t, key.Of(in, l.Key, t.schema, t.key, t.seed).KeysOnly()}, err
 }
 
 // Of returns some rows with their partners.

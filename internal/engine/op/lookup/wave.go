@@ -56,7 +56,7 @@ func (w *wave) readKeys(ctx context.Context, in op.Rows) error {
 	if err := w.hold(ctx, 0); err != nil {
 		return err
 	}
-	rows, format := int(w.morsel.Rows()), w.Format.KeysOnly(in.Schema().Select(w.Plan.Key...))
+	rows, format := int(w.morsel.Rows()), w.Format.KeysOnly()
 	distinct := index.NewSet(min(rows, w.Sizes.Distinct+w.Sizes.Distinct/8))
 	w.keyOf = huge.Make[int32](0, rows)
 	var keys key.Keys

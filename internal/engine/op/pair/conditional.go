@@ -59,7 +59,7 @@ func (r reread) Read(ctx context.Context, want op.Want, to ...op.Consumer) error
 var errDivided = errors.New("a key's partners are divided among buckets, so none can tell whether a row has one for which the condition is true")
 
 func (m *Matcher) foundIf(in op.Rows, format *key.Format, held func(bucket int) *Local) op.Rows {
-	format = format.KeysOnly(nil)
+	format = format.KeysOnly()
 	return m.Streamed(in, nil, func() Finder {
 		var keys key.Keys
 		var numbers, copies []int32

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/op/scan/scantest"
@@ -63,7 +64,7 @@ func newBucket(t *testing.T, files int) *bucket {
 		if err := os.WriteFile(path, file.Bytes(), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		pieces[i] = Piece{File: table.File{URL: scantest.Bucket + path, Size: b.size}, Span: split.Span{From: base, To: base + fileRows}, Base: base, Bytes: b.size}
+		pieces[i] = Piece{File: listing.File{URL: scantest.Bucket + path, Size: b.size}, Span: split.Span{From: base, To: base + fileRows}, Base: base, Bytes: b.size}
 		b.gates = append(b.gates, make(chan struct{}))
 	}
 	b.inputs = b.table.Inputs(pieces)

@@ -208,5 +208,9 @@ func Keys(ctx context.Context, inputs []*Input, fields []int, o parquet.ReadOpti
 // KeyBatch returns an empty batch for a scan of keys, and their format.
 func (t *Table) KeyBatch() (*columnar.Batch, *key.Format) {
 	schema := t.Schema.Select(t.Format.Needs()...)
-	return columnar.NewBatch(schema), t.Format.KeysOnly(schema)
+	format := t.Format.KeysOnly()
+	if t.Format.Filters() {
+		format.SetFilter(t.Filter.On(schema))
+	}
+	return columnar.NewBatch(schema), format
 }

@@ -13,7 +13,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/columnartest"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/compute"
@@ -81,7 +81,7 @@ func (f *nestedFile) damage(t *testing.T, leaves ...int) *pq.File {
 func (f *nestedFile) scan(s plan.Scan) op.Rows {
 	s.Fields = []int{0, 1, 2}
 	source := &Source{Table: sure(Open(&plan.Table{Schema: f.schema.Marshal()}, &s)), Limits: Limits{BatchRows: 700}}
-	return source.Rows([]Piece{{File: table.File{URL: f.name, Size: int64(len(f.data))}, Span: split.Span{To: nestedRows}}})
+	return source.Rows([]Piece{{File: listing.File{URL: f.name, Size: int64(len(f.data))}, Span: split.Span{To: nestedRows}}})
 }
 
 func computed(in op.Rows, batchBytes int, values ...*expr.Expr) op.Rows {

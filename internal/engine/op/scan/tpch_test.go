@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"lockstep/internal/data/columnar/columnartest"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
-	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/plan"
@@ -61,7 +61,7 @@ func BenchmarkLineitem(b *testing.B) {
 			opened := sure(Open(&plan.Table{Schema: file.Schema.Marshal()}, &plan.Scan{Fields: read.Columns(), Filter: q.filter.MapColumns(place)}))
 			source := &Source{Table: opened, Limits: Limits{Window: 8 * plan.MiB, BatchRows: plan.ChunkRows}}
 			for b.Loop() {
-				rows := source.Rows([]Piece{{File: table.File{URL: name, Size: size}, Span: split.Span{To: file.Rows}}})
+				rows := source.Rows([]Piece{{File: listing.File{URL: name, Size: size}, Span: split.Span{To: file.Rows}}})
 				columnartest.Check(b, rows.Read(b.Context(), want, op.Consumer{Take: func(op.Batch) error { return nil }}))
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(file.Rows), "ns/row")

@@ -115,7 +115,7 @@ func (s *sorter) read(ctx context.Context, m Morsel, unasked bool) error {
 	combined, sortCombined := combiner{}, func(b *columnar.Batch) error { return s.sort(ctx, op.Batch{Batch: b}, s.count.Sent) }
 	switch {
 	case s.fill.KeysOnly:
-		format := s.Format.KeysOnly(s.Schema.Select(s.Format.Fields...))
+		format := s.Format.KeysOnly()
 		want, take = op.Want{Fields: s.Format.Fields}, func(b op.Batch) error {
 			b.Keys(format, &s.keys)
 			return s.tellAll(ctx)

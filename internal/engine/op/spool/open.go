@@ -12,6 +12,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/plan"
@@ -24,7 +25,7 @@ type Size struct{ Rows, Bytes, Stored int64 }
 // Sizes returns what some sinks have added to each of a spool's parts. ctx and its errors are as for lockstep.Scratch.ReadAt.
 func Sizes(ctx context.Context, wheres [][]byte, parts int) ([]Size, error) {
 	sizes := make([]Size, max(parts, 1))
-	return sizes, eachSection(ctx, wheres, func(e entry, _ table.Section) {
+	return sizes, eachSection(ctx, wheres, func(e entry, _ listing.Section) {
 		s := &sizes[e.part]
 		s.Rows, s.Bytes, s.Stored = s.Rows+e.Rows, s.Bytes+e.Bytes, s.Stored+e.Stored
 	})
@@ -35,10 +36,10 @@ func Sizes(ctx context.Context, wheres [][]byte, parts int) ([]Size, error) {
 func Open(ctx context.Context, wheres [][]byte, schema *columnar.Schema, part int, span *split.Span) (*table.Table, error) {
 	type found struct {
 		entry
-		section table.Section
+		section listing.Section
 	}
 	var all []found
-	err := eachSection(ctx, wheres, func(e entry, s table.Section) {
+	err := eachSection(ctx, wheres, func(e entry, s listing.Section) {
 		if e.part == int64(part) {
 			all = append(all, found{e, s})
 		}
@@ -47,13 +48,13 @@ func Open(ctx context.Context, wheres [][]byte, schema *columnar.Schema, part in
 		return nil, err
 	}
 	slices.SortStableFunc(all, func(a, b found) int { return cmp.Compare(a.position, b.position) })
-	var files []table.File
+	var files []listing.File
 	var row, skipped int64
 	for _, f := range all {
 		if span != nil && row+f.Rows <= span.From {
 			skipped += f.Rows
 		} else if span == nil || row < span.To {
-			files = append(files, table.File{URL: fmt.Sprintf("%s#%d", f.section.Object.URL(ctx), f.section.At), Size: f.Stored, Section: &f.section})
+			files = append(files, listing.File{URL: fmt.Sprintf("%s#%d", f.section.Object.URL(ctx), f.section.At), Size: f.Stored, Section: &f.section})
 		}
 		row += f.Rows
 	}
@@ -81,7 +82,7 @@ func narrow(t *table.Table, from, to int64) {
 }
 
 // eachSection calls do in the order in which they were begun.
-func eachSection(ctx context.Context, wheres [][]byte, do func(entry, table.Section)) error {
+func eachSection(ctx context.Context, wheres [][]byte, do func(entry, listing.Section)) error {
 	var objects []location
 	for _, where := range wheres {
 		for in := (mem.Cursor{Rest: where}); len(in.Rest) > 0; {
@@ -98,7 +99,7 @@ func eachSection(ctx context.Context, wheres [][]byte, do func(entry, table.Sect
 		base, at := l.end-int64(len(tails[i])), l.tailAt
 		for directory := (mem.Cursor{Rest: tails[i][l.directoryAt-base:]}); len(directory.Rest) > 0 && !directory.Failed; {
 			e := takeEntry(&directory)
-			s := table.Section{Object: l.Scratch, At: at, Bytes: e.indexBytes}
+			s := listing.Section{Object: l.Scratch, At: at, Bytes: e.indexBytes}
 			if at >= base {
 				s.Index = tails[i][at-base:][:s.Bytes]
 			}

@@ -1,6 +1,6 @@
 // Package spool passes rows from one step of a query to later ones, through the store.
 //
-// A rank writes one scratch object, however many parts the spool has. Each part is a table.Section of it, and
+// A rank writes one scratch object, however many parts the spool has. Each part is a listing.Section of it, and
 // a later step scans the sections of one part, from all ranks, as a table. See journal/spools.md.
 package spool
 

@@ -72,7 +72,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
 		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort, Sorted: w.Ordered && !w.MaySort,
 		// Some readers of a table know only the encodings that its own writers use.
-		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: metadata, Sealed: true},
+		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: metadata, FooterChecksum: true},
 	})}
 	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Counting(&s.taken)}
 	if w.Ordered && len(w.PartitionBy) == 0 && len(w.Unrounded) == 0 {

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"lockstep"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 	"lockstep/internal/exactjson"
@@ -19,14 +19,14 @@ func Ahead(s *lockstep.Saved) (objects []store.Object) {
 	// A smaller file comes soon enough after the plan.
 	const leastFile = 16 * plan.MiB
 	var a Args
-	tables, _ := s.Listing.([]*table.Listing)
+	tables, _ := s.Listing.([]*listing.Listing)
 	if exactjson.Unmarshal(s.Args, &a) != nil || !a.How.Pairs() || a.LeftColumns != nil || a.RightColumns != nil || a.LeftWhere+a.RightWhere != "" {
 		return nil
 	}
 	var share int64
 	// All wait for a rank's part of a shared build file, so its link must be free for that.
 	anyShared := false
-	for i, t := range slices.SortedStableFunc(slices.Values(tables), func(a, b *table.Listing) int { return cmp.Compare(listedBytes(a), listedBytes(b)) }) {
+	for i, t := range slices.SortedStableFunc(slices.Values(tables), func(a, b *listing.Listing) int { return cmp.Compare(listedBytes(a), listedBytes(b)) }) {
 		if share += listedBytes(t) / int64(s.Ranks); share > roundInput || anyShared {
 			break
 		}
@@ -44,7 +44,7 @@ func Ahead(s *lockstep.Saved) (objects []store.Object) {
 	return objects
 }
 
-func listedBytes(t *table.Listing) (bytes int64) {
+func listedBytes(t *listing.Listing) (bytes int64) {
 	for _, f := range t.Files {
 		bytes += f.Size
 	}
@@ -55,9 +55,9 @@ func listedBytes(t *table.Listing) (bytes int64) {
 const shared = -1
 
 // likelyReaders returns the rank that Splits is likely to give each file to.
-func likelyReaders(t *table.Listing, ranks int, builds bool) (readers []int) {
+func likelyReaders(t *listing.Listing, ranks int, builds bool) (readers []int) {
 	share := float64(listedBytes(t)+1) / float64(ranks)
-	oneEach := builds && len(t.Files) <= ranks && !slices.ContainsFunc(t.Files, func(f table.File) bool { return float64(f.Size) > mostLarger*share })
+	oneEach := builds && len(t.Files) <= ranks && !slices.ContainsFunc(t.Files, func(f listing.File) bool { return float64(f.Size) > mostLarger*share })
 	var from float64 // in shares
 	for i, f := range t.Files {
 		to := from + float64(f.Size)/share

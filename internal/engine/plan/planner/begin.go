@@ -9,10 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/fit"
 	"lockstep/internal/data/hive"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/exactjson"
@@ -32,7 +33,7 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 	}
 	j := newJob(s)
 	j.Setting.Options, j.Setting.Seed, j.plan.Notes = q.Options, rand.Uint64(), inputNotes(q.Tables)
-	var sources []table.Source
+	var sources []listing.Source
 	for number, t := range q.Tables {
 		j.Tables[number], sources = t, append(sources, t.in.Source)
 		if n := find([]*flow.Node{q.Root}, func(n *flow.Node) bool { return n.Scan != nil && n.Scan.Table == number }); n != nil {
@@ -104,32 +105,32 @@ func (j *job) describeOutput(ctx context.Context, q *Query, out *output) error {
 	if err != nil {
 		return err
 	}
-	columns := make([]*table.Column, len(schema.Fields))
+	columns := make([]*annotation.Column, len(schema.Fields))
 	for i := range columns {
-		columns[i] = cmp.Or(q.Columns[i], table.Plain)
+		columns[i] = cmp.Or(q.Columns[i], annotation.Plain)
 	}
-	unrounded, err := table.UnroundedLeaves(ctx, schema, columns)
+	unrounded, err := annotation.UnroundedLeaves(ctx, schema, columns)
 	if err != nil {
 		return err
 	}
 	for _, leaf := range unrounded {
 		out.Unrounded = append(out.Unrounded, plan.Unrounded(leaf))
 	}
-	inPath := map[string]*table.Column{}
+	inPath := map[string]*annotation.Column{}
 	for _, i := range files.InPath {
 		inPath[schema.Fields[i].Name] = columns[i]
 		if err := columns[i].CheckInPath(&schema.Leaves[schema.Fields[i].First]); err != nil {
 			return err
 		}
 	}
-	var stored []*table.Column
+	var stored []*annotation.Column
 	for _, i := range files.InFiles {
 		stored = append(stored, columns[i])
 	}
 	j.plan.Notes["partition_columns"] = files.Columns()
-	if out.Metadata, err = table.Metadata(files.Stored, stored); err != nil {
+	if out.Metadata, err = annotation.Metadata(files.Stored, stored); err != nil {
 		return err
 	}
-	table.NotePartitions(out.Metadata, inPath)
+	annotation.NotePartitions(out.Metadata, inPath)
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"lockstep"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/plan"
@@ -226,7 +226,7 @@ func (s *setting) imagine(scan *flow.Scan, size flow.Size, packing float64) *Tab
 		n := rows/groups + min(max(rows%groups-i, 0), 1)
 		t.Catalog.Groups = append(t.Catalog.Groups, split.Group{Rows: n, Bytes: n})
 	}
-	t.Catalog.Files = []plan.Piece{{File: table.File{URL: s.saved.Out}, Span: split.Span{To: rows}}}
+	t.Catalog.Files = []plan.Piece{{File: listing.File{URL: s.saved.Out}, Span: split.Span{To: rows}}}
 	return t
 }
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"lockstep"
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/parquet"
-	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/skew"
@@ -26,14 +26,14 @@ type Query struct {
 	// Tables has one for each Scan below Root, by its number.
 	Tables []*Table
 	// Columns says what the values of each of Root's fields mean. One that is nil adds nothing to the type.
-	Columns []*table.Column
+	Columns []*annotation.Column
 	Wider   *Wider // or nil
 }
 
 // Wider says that the Root is a Map which narrows some values. If Misfit is true of any row of its input, that input is written in its place.
 type Wider struct {
 	Misfit  *expr.Expr
-	Columns []*table.Column // of that input
+	Columns []*annotation.Column // of that input
 }
 
 // Options are the fields of Args that any query has.

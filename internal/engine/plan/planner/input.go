@@ -10,27 +10,28 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/plan"
 )
 
 // List does what a lockstep.Program.Inputs must for some tables.
-func List(ctx context.Context, sources []table.Source) ([]lockstep.Input, any, error) {
-	files, listed := make([][]lockstep.Input, len(sources)), make([]*table.Listing, len(sources))
-	var finder table.Finder
+func List(ctx context.Context, sources []listing.Source) ([]lockstep.Input, any, error) {
+	files, listed := make([][]lockstep.Input, len(sources)), make([]*listing.Listing, len(sources))
+	var finder listing.Finder
 	listings, ctx := errgroup.WithContext(ctx)
 	for i, source := range sources {
 		listings.Go(func() error {
-			listing, err := finder.List(ctx, source)
+			l, err := finder.List(ctx, source)
 			if err == nil {
-				err = listing.Settle(ctx)
+				err = l.Settle(ctx)
 			}
 			if err != nil {
 				return err
 			}
-			listed[i] = listing
-			for _, f := range listing.Files {
-				files[i] = append(files[i], lockstep.Input{Name: f.URL, Version: listing.VersionOf(f)})
+			listed[i] = l
+			for _, f := range l.Files {
+				files[i] = append(files[i], lockstep.Input{Name: f.URL, Version: l.VersionOf(f)})
 			}
 			return nil
 		})
@@ -41,12 +42,12 @@ func List(ctx context.Context, sources []table.Source) ([]lockstep.Input, any, e
 
 // watchInputs refuses an output that will become a part of an input. Where that depends on the names
 // that its files get, checkNames decides.
-func watchInputs(s *lockstep.Saved, sources []table.Source, partitionBy []string) (reaches []table.Reach, _ error) {
+func watchInputs(s *lockstep.Saved, sources []listing.Source, partitionBy []string) (reaches []listing.Reach, _ error) {
 	for _, source := range sources {
 		reaches = append(reaches, source.Reaches(s.Out)...)
 	}
 	for _, r := range reaches {
-		if r.WillFind(table.Output{Ranks: s.Ranks, PartitionBy: partitionBy}) {
+		if r.WillFind(listing.Output{Ranks: s.Ranks, PartitionBy: partitionBy}) {
 			return nil, fmt.Errorf("the output location %s is inside the input %s, and inputs are never written to", s.Out, r.Input)
 		}
 	}
@@ -65,11 +66,11 @@ func (j *job) checkNames() error {
 }
 
 // Open reads the footers of some tables. It lists them first, unless List has. A forecast that is not Thorough gets sketches.
-func Open(ctx context.Context, s *lockstep.Saved, sources []table.Source) ([]*table.Table, error) {
+func Open(ctx context.Context, s *lockstep.Saved, sources []listing.Source) ([]*table.Table, error) {
 	tables := make([]*table.Table, len(sources))
-	listed, ok := s.Listing.([]*table.Listing)
+	listed, ok := s.Listing.([]*listing.Listing)
 	if !ok {
-		listed = make([]*table.Listing, len(sources))
+		listed = make([]*listing.Listing, len(sources))
 	}
 	inspect := table.Sketch
 	if s.Thorough {
@@ -79,7 +80,7 @@ func Open(ctx context.Context, s *lockstep.Saved, sources []table.Source) ([]*ta
 	for i, source := range sources {
 		looks.Go(func() (err error) {
 			if listed[i] == nil {
-				if listed[i], err = table.List(ctx, source); err != nil {
+				if listed[i], err = listing.List(ctx, source); err != nil {
 					return err
 				}
 			}
@@ -162,7 +163,7 @@ type inputNote struct {
 // directory with all its files.
 type skipNote struct {
 	Table string `json:"table"`
-	table.Skipped
+	listing.Skipped
 }
 
 // listedSkips is how many skipped files of a table the report names. Those that

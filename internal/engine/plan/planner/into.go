@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/fit"
 	"lockstep/internal/data/hive"
-	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/plan"
 )
@@ -18,7 +18,7 @@ func checkFit(schema *columnar.Schema, q *Query) error {
 		if c != nil && c.HasLegacyCalendar() {
 			return fmt.Errorf("column %q is in Spark's LEGACY calendar, which a table's readers do not know: have Spark write it as CORRECTED", schema.Fields[field].Name)
 		}
-		if err := cmp.Or(c, table.Plain).CheckUnitless(); err != nil {
+		if err := cmp.Or(c, annotation.Plain).CheckUnitless(); err != nil {
 			return err
 		}
 	}

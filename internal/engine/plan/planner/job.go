@@ -42,7 +42,7 @@ import (
 	"slices"
 
 	"lockstep"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/engine/cardinality"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
@@ -65,7 +65,7 @@ type job struct {
 	Wider output
 
 	// Reaches are the inputs' globs that go through the output's location.
-	Reaches []table.Reach
+	Reaches []listing.Reach
 	Totals  totals
 	// The steps after this one will read about LaterRows, in LaterSeconds of the cost function for each label.
 	LaterRows    int64

@@ -10,6 +10,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
@@ -37,8 +38,8 @@ func Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Forecast, error)
 	return Front(Join).Forecast(ctx, s)
 }
 
-func (a *Args) sources() []table.Source {
-	return []table.Source{
+func (a *Args) sources() []listing.Source {
+	return []listing.Source{
 		left:  {URL: a.Left, List: a.LeftList},
 		right: {URL: a.Right, List: a.RightList},
 	}

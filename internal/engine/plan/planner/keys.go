@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
@@ -110,7 +111,7 @@ func bindKeys(ctx context.Context, on []string, tables [2]*table.Table) ([]joinK
 	}
 	for _, k := range keys {
 		if k.parsed == nil && err == nil {
-			err = table.Comparable(tables[left].Columns[k.fields[left]], tables[right].Columns[k.fields[right]])
+			err = annotation.Comparable(tables[left].Columns[k.fields[left]], tables[right].Columns[k.fields[right]])
 		}
 	}
 	return keys, err

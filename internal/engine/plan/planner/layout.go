@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
@@ -31,7 +32,7 @@ type layout struct {
 	// origins has, for each field of the output, the one of an operand that it comes from, and columns what its values mean.
 	output  *columnar.Schema
 	origins []origin
-	columns []*table.Column
+	columns []*annotation.Column
 }
 
 // An origin is a field of the left table and one of the right, or noField. Only
@@ -178,7 +179,7 @@ func narrow(ctx context.Context, l *layout, which int, t *table.Table, needed []
 
 // describeOutput settles the output's schema. Fields after the first leftFields may get a suffix.
 func describeOutput(l *layout, args *Args, tables [2]*table.Table, leftFields int) (err error) {
-	fields, columns := make([]columnar.Field, len(l.origins)), make([]*table.Column, len(l.origins))
+	fields, columns := make([]columnar.Field, len(l.origins)), make([]*annotation.Column, len(l.origins))
 	for i, from := range l.origins {
 		fields[i], columns[i], err = outputField(args.How, tables, from)
 		if err != nil {
@@ -197,7 +198,7 @@ func sameNesting(a, b columnar.Field) bool {
 	})
 }
 
-func outputField(how Kind, tables [2]*table.Table, from origin) (columnar.Field, *table.Column, error) {
+func outputField(how Kind, tables [2]*table.Table, from origin) (columnar.Field, *annotation.Column, error) {
 	for i, t := range tables {
 		if from[1-i] != noField {
 			continue
@@ -219,5 +220,5 @@ func outputField(how Kind, tables [2]*table.Table, from origin) (columnar.Field,
 		return field, nil, fmt.Errorf("key %q is %s on the left and %s on the right, and a full join has no type that holds both: "+
 			"join on %s=%s, which keeps both columns", a.Name, a.Type, b.Type, a.Name, b.Name)
 	}
-	return field, table.Coalesced(tables[left].Columns[from[left]], tables[right].Columns[from[right]], a.Type == b.Type), nil
+	return field, annotation.Coalesced(tables[left].Columns[from[left]], tables[right].Columns[from[right]], a.Type == b.Type), nil
 }

@@ -78,7 +78,9 @@ func (t *Table) pilot(ctx context.Context, s *plan.Scan, fields []int, against [
 		source.Opener = t.in.Opener
 	}
 	source.Format = key.Of(source.Schema, fields, fieldsOf(against), upTo(len(fields)), pilotSeed)
-	source.Format.SetFilter(source.Filter)
+	if source.Filter != nil {
+		source.Format.SetFilter(source.Filter)
+	}
 	sample, err := drawPilot(ctx, source, &t.Catalog, 1)
 	sample.Name = name
 	t.sampled = sample

@@ -13,7 +13,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/table"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/plan"
@@ -70,7 +70,7 @@ func madeUpJoin(s *lockstep.Saved, how Kind, files [2]int) (*job, *flow.Node) {
 	for which, n := range [2]int{left: files[skew.Probe], right: files[skew.Build]} {
 		var c catalog
 		for i := range int64(n) {
-			file := table.File{URL: fmt.Sprintf("s3://bucket/tables/variants/part-%05d.parquet", i), Size: 1e8 + i, Version: store.Hash(fmt.Append(nil, i))}
+			file := listing.File{URL: fmt.Sprintf("s3://bucket/tables/variants/part-%05d.parquet", i), Size: 1e8 + i, Version: store.Hash(fmt.Append(nil, i))}
 			c.Files = append(c.Files, plan.Piece{File: file, Span: split.Span{From: 2e6 * i, To: 2e6 * (i + 1)}, Base: 2e6 * i})
 			for g := range int64(8) {
 				c.Groups, c.Starts = append(c.Groups, split.Group{Rows: 250e3, Bytes: 15e6 + (i*i*31+g*g*977)%50e3}), append(c.Starts, g*125e5)

@@ -9,6 +9,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/meaning"
@@ -23,7 +24,7 @@ type request struct {
 	Args
 	statement *sql.Statement
 	names     []string // in order
-	sources   []table.Source
+	sources   []listing.Source
 
 	// These are set by bind.
 	bound   *sql.Query
@@ -41,7 +42,7 @@ func parse(encoded []byte) (r *request, err error) {
 	}
 	r.names = slices.Sorted(maps.Keys(r.Tables))
 	for _, name := range r.names {
-		r.sources = append(r.sources, table.Source{URL: r.Tables[name].URL, List: r.Tables[name].List})
+		r.sources = append(r.sources, listing.Source{URL: r.Tables[name].URL, List: r.Tables[name].List})
 	}
 	return r, nil
 }

@@ -1,0 +1,63 @@
+package listing
+
+// A file whose store cannot tell its versions apart is also known by its footer, which has the size and the bounds of every
+// chunk. To hash the rest would mean reading columns and rows that the job does not want.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/data/parquet"
+	"lockstep/store"
+)
+
+// A Pin is the length and the hashes of a file's footer. A job is known by Hash, and each read checks End.
+type Pin struct {
+	Bytes int64  `json:"bytes"`
+	Hash  uint64 `json:"hash"`
+	End   uint64 `json:"end"`
+}
+
+// pinWeakFiles gives a Pin to the files that need one, and keeps their footers for Check.
+func (l *Listing) pinWeakFiles(ctx context.Context, s *Stores) error {
+	weak := slices.DeleteFunc(slices.Clone(l.Files), func(f File) bool { return !store.Object{Version: f.Version}.HasWeakVersion() })
+	footers, err := l.readFooters(ctx, s, weak)
+	if err != nil {
+		return err
+	}
+	l.footers = map[string]*parquet.File{}
+	for i, f := range weak {
+		l.footers[f.URL] = footers[i]
+	}
+	for i, f := range l.Files {
+		if footer := l.footers[f.URL]; footer != nil {
+			l.Files[i].Pin = &Pin{footer.FooterBytes, footer.FooterHash, footer.EndHash}
+		}
+	}
+	return nil
+}
+
+// pinned stands before the store for one file, and looks at the end of its footer after every read.
+type pinned struct {
+	store.Store
+	Pin
+}
+
+func (s pinned) ReadAt(ctx context.Context, o store.Object, p []byte, offset int64) error {
+	if err := s.Store.ReadAt(ctx, o, p, offset); err != nil {
+		return err
+	}
+	end := make([]byte, min(s.Bytes, parquet.FooterEnd))
+	if at := parquet.FooterOffset(o.Size, int64(len(end))); at >= offset && at+int64(len(end)) <= offset+int64(len(p)) {
+		copy(end, p[at-offset:])
+	} else if err := s.Store.ReadAt(ctx, o, end, at); err != nil {
+		return err
+	}
+	if xxh3.Hash(end) != s.End {
+		return fmt.Errorf("%s: %w", s.URL(o.Key), store.ErrChanged)
+	}
+	return nil
+}
