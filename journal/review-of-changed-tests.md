@@ -49,7 +49,7 @@ The only new skips are for tests that protect a file as root.
 | Passing on a standby's success | `TestACommandHearsThatItsStandbyLeadsAndHasSucceeded` |
 | The check of a node's key; and TLS, without which the test hangs | `TestOnlyTheNodeThatWasAskedCanAnswerAndOnlyOverTLS` |
 | `giveUpBuckets` | `TestASetIsDividedIfOneOfItsBucketsOutlastsAWorker` |
-| The decoy's removal | `TestABucketThatProtectsParquetFilesKeepsTheEarlierOutput` |
+| The decoy's removal | `TestABucketThatProtectsAFolderOrAKindOfFileKeepsTheEarlierOutput` |
 | `checkNoOtherRelease` | `TestAnEarlierReleasesRoundsOutlastHarmToItsClaim` |
 | `isLitter` | `TestTheSealOfACoordinatorThatMayNotAbortAndDiesIsRemoved`, `TestABucketLosesTheCopyOfADirectorysStagedFile` |
 | The rule for file systems without births | `TestABackupIsToldFromARestoreWithoutBirths` |

@@ -61,8 +61,10 @@ func (m meddling) Get(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (m meddling) Remove(ctx context.Context, keys []string) error {
-	if err := m.refuse("remove", keys[0]); err != nil {
-		return err
+	for _, key := range keys {
+		if err := m.refuse("remove", key); err != nil {
+			return err
+		}
 	}
 	return m.Store.Remove(ctx, keys)
 }

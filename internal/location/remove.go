@@ -103,23 +103,22 @@ func takeOwnSuccessBack(ctx context.Context, s store.Store, job wire.Job) error 
 	return c.takeSuccessBack(ctx, func(context.Context) error { return nil })
 }
 
-// checkPolicyAllows fails if a bucket's policy protects a kind of file that is about to be removed. S3 cannot be asked
-// that. So it is told to remove a decoy for each: a hidden key like a file's, with the id zero, which no job has.
-// A policy that lists the keys which may go denies that too, so the same name without the underscore then decides.
+// checkPolicyAllows fails if a bucket's policy protects a folder or a kind of file that is about to be removed. S3 cannot
+// be asked that. So it is told to remove a decoy for each: a file's key with the id zero, which no job has.
 func checkPolicyAllows(ctx context.Context, s store.Store, files []store.Object) error {
-	decoys := map[string]string{}
+	if store.IsDirectory(s) {
+		return nil
+	}
+	type kind struct{ folder, suffix string }
+	decoys := map[kind]string{}
 	for _, f := range files {
-		if !isSuccess(f) && !store.IsDirectory(s) {
-			decoys[joblog.SuffixOf(f.Key)] = strings.ReplaceAll(path.Base(f.Key), joblog.JobOf(f.Key).String(), wire.Job(0).String())
+		if job := joblog.JobOf(f.Key); job != 0 {
+			folder, name := path.Split(f.Key)
+			decoys[kind{folder, joblog.SuffixOf(f.Key)}] = folder + strings.ReplaceAll(name, job.String(), wire.Job(0).String())
 		}
 	}
-	for _, key := range slices.Sorted(maps.Values(decoys)) {
-		if s.Remove(ctx, []string{"_" + key}) == nil {
-			continue
-		}
-		if err := s.Remove(ctx, []string{key}); err != nil {
-			return fmt.Errorf("the earlier output was left whole, since a trial of its removal has failed, which needs s3:DeleteObject: %w", err)
-		}
+	if err := s.Remove(ctx, slices.Sorted(maps.Values(decoys))); err != nil {
+		return fmt.Errorf("the earlier output was left whole, since a trial of its removal has failed, which needs s3:DeleteObject: %w", err)
 	}
 	return nil
 }

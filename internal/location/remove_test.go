@@ -127,26 +127,33 @@ func TestASuccessThatIsStagedAgainIsFencedAgain(t *testing.T) {
 	})
 }
 
-func TestABucketThatProtectsParquetFilesKeepsTheEarlierOutput(t *testing.T) {
-	simulate(t, modelOfS3, 0, func(w *world) {
-		earlier := w.finish("earlier", false)
-		p := w.untilCommit("job", true)
-		p.Store = refusing(w.store, "remove", ".parquet")
-		w.wakeAll()
-		if w.run(); p.err == nil || !w.succeeded(earlier) {
-			w.violate("it ends with %v, and leaves %q", p.err, w.keys(""))
-		}
-		if again := w.finish("job", true); again.job != p.job || w.commits != 2 {
-			w.violate("its command has not finished it")
-		}
-	})
+func TestABucketThatProtectsAFolderOrAKindOfFileKeepsTheEarlierOutput(t *testing.T) {
+	for _, protected := range []string{".parquet", "/part-", "day=1/", "day=2/"} {
+		t.Run(protected, func(t *testing.T) {
+			simulate(t, modelOfS3, 0, func(w *world) {
+				earlier := w.submit("earlier", false, 0)
+				w.run()
+				earlier.partitions, earlier.steps = [ranks]string{"day=1", "day=2"}, forever
+				w.run()
+				p := w.untilCommit("job", true)
+				p.Store = refusing(w.store, "remove", protected)
+				w.wakeAll()
+				if w.run(); p.err == nil || !w.succeeded(earlier) {
+					w.violate("it ends with %v, and leaves %q", p.err, w.keys(""))
+				}
+				if again := w.finish("job", true); again.job != p.job || w.commits != 2 {
+					w.violate("its command has not finished it")
+				}
+			})
+		})
+	}
 }
 
 func TestABucketThatLetsOnlyAJobsOwnKeysBeDeletedAllowsAnOverwrite(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.finish("earlier", false)
 		p := w.untilCommit("job", true)
-		p.Store = refusing(w.store, "remove", "_part-00001-0001-0-0000000000000000.parquet")
+		p.Store = refusing(w.store, "remove", "_part-")
 		w.wakeAll()
 		if w.run(); !w.succeeded(p) {
 			w.violate("it ends with %v", p.err)

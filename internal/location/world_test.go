@@ -208,10 +208,9 @@ func (w *world) checkWhole() {
 		return
 	}
 	got := map[string]string{}
-	objects, _ := w.store.List(w.Context(), "part-")
-	for _, o := range objects {
-		data, _ := w.store.Get(w.Context(), o.Key)
-		got[o.Key] = store.Hash(data)
+	for _, key := range append(w.keys("part-"), w.keys("day=")...) {
+		data, _ := w.store.Get(w.Context(), key)
+		got[key] = store.Hash(data)
 	}
 	if !maps.Equal(got, want) || len(want) != ranks {
 		w.violate("_SUCCESS lists %v, and stands over %v", want, got)

@@ -10,15 +10,16 @@
 
 **Fix.** Before any removal from a directory, the job makes a hidden file in each folder concerned and moves it out, as it will the real ones. Asking `access` would miss a folder that is a mount point. It also looks for immutable files, and for another user's in a sticky folder. If one cannot go, the job fails with nothing removed, and keeps its saved rounds.
 
-**On S3.** A policy could allow the removal of `_SUCCESS` and deny a file's, and S3 cannot be asked beforehand. So the job first removes a decoy: a file's name with `_` before it and the id zero. That meets a policy that protects `*.parquet`, or that allows only `_SUCCESS` and `_lockstep/`. It costs a request, and in a versioned bucket a delete marker. `TestABucketThatProtectsParquetFilesKeepsTheEarlierOutput` shows it.
+**On S3.** A policy could allow the removal of `_SUCCESS` and deny a file's, and S3 cannot be asked beforehand. So the job first removes a decoy for each folder and suffix: a file's key with the id zero, which no job has. That meets a policy on a partition, on `part-*` or on `*.parquet`. It costs a request for each 100 partitions, all at once, and in a versioned bucket a delete marker for each decoy. `TestABucketThatProtectsAFolderOrAKindOfFileKeepsTheEarlierOutput` shows it.
 
 | Other tries | Why not |
 |---|---|
-| A decoy with a visible name, which meets a policy on a partition or on `part-*` too | Built twice: before `_SUCCESS` goes, and after that with `_SUCCESS` put back on a denial. The check of the promises allows no request to delete a visible name that is not of the earlier output, and failed the overwrites in `test/reuse`. We kept that rule |
+| One decoy with a hidden name, as in 0.1.0 | It missed a policy on a partition or on `part-*`, and [needed a second try](decoy-fails-an-overwrite-that-may-delete-its-files.md) under a policy that lists what may go. The visible decoy had been built twice and given up, only because the check of the promises allowed no delete of a visible name outside the earlier output. That was the wrong way round: the check now allows exactly these keys, and only after the commit |
+| A decoy for each file | Reasoned only. It would double the deletes, to meet only a policy that names some ranks' files |
 | A delete of the real file, with a condition that cannot hold | Reasoned only. MinIO ignores the condition, and would remove the file |
 | Undo the swap once a real removal is denied | Reasoned only. Other files have gone by then, and the same policy may protect the new ones |
 
-**What is left.** A policy that goes by a file's folder or the beginning of its name, or a lock on one file, shows only when that file is removed. The same command finishes the swap once it may.
+**What is left.** A policy or a lock on single files shows only when that file is removed. The same command finishes the swap once it may.
 `TestGapABucketThatProtectsAFileByItsNameLeavesAnOverwriteHalfDone` shows it.
 
 **Cost.** Three operations for each folder, and three looks for each file.

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -8,6 +9,16 @@ import (
 // replaces reports whether key is of the output that the job overwrites.
 func (j *judge) replaces(key string) bool {
 	return len(j.Replaced) > 0 && key == successKey || slices.Contains(j.Replaced, key)
+}
+
+var jobInName = regexp.MustCompile(`-[0-9a-f]{16}(-depth\d+)?(\.[^/]*)?$`)
+
+// isDecoy reports whether key is that of a replaced file with the job's id made zero.
+// No file has such a key, so its removal only tries the bucket's policy.
+func (j *judge) isDecoy(key string) bool {
+	const zero = "-0000000000000000"
+	return strings.Contains(key, zero) && !slices.Contains(j.Replaced, key) &&
+		slices.ContainsFunc(j.Replaced, func(file string) bool { return jobInName.ReplaceAllString(file, zero+"$1$2") == key })
 }
 
 // checkOverwrite requires that an earlier output is touched only after the
@@ -22,9 +33,9 @@ func (j *judge) checkOverwrite(l *storeTimeline, r Request) {
 		j.require(Publication, ok && !gone.After(r.Start), "%s of %s, while the earlier job's %s is there", r.Op, key, earlier)
 	}
 	switch {
-	case r.Op == "delete" && key == successKey:
-		if j.require(Publication, j.log.firstCommit != nil, "_SUCCESS is deleted by a job that has not committed") {
-			j.after(Publication, l, j.logKey(j.log.firstCommit.Number), r.Start, "_SUCCESS is deleted")
+	case r.Op == "delete" && (key == successKey || j.isDecoy(key)):
+		if j.require(Publication, j.log.firstCommit != nil, "%s is deleted by a job that has not committed", key) {
+			j.after(Publication, l, j.logKey(j.log.firstCommit.Number), r.Start, key+" is deleted")
 		}
 	case r.Op == "complete" && key == successKey:
 		for _, name := range j.Replaced {

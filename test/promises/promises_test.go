@@ -285,6 +285,20 @@ func TestAnOverwriteMustRemoveSuccessAndThenTheOldFiles(t *testing.T) {
 	}
 }
 
+func TestOnlyTheDecoyOfAReplacedFileMayBeDeletedBesideIt(t *testing.T) {
+	for key, want := range map[string]bool{
+		"day=1/part-00000-0001-0-0000000000000000-depth1.parquet": true,
+		"day=2/part-00000-0001-0-0000000000000000-depth1.parquet": false,
+		"day=1/part-00000-0001-0-00000000000000ab-depth1.parquet": false,
+		"day=1/part-00000-0001-0-00000000000000cd-depth1.parquet": false,
+	} {
+		j := judge{Record: Record{Replaced: []string{"day=1/part-00000-0001-0-00000000000000ab-depth1.parquet"}}}
+		if j.isDecoy(key) != want {
+			t.Errorf("%s is a decoy: %v", key, !want)
+		}
+	}
+}
+
 func TestSuccessOverWithdrawnFilesIsCaught(t *testing.T) {
 	s := sound(false)
 	s.append("redo", map[string]any{"round": 3, "from": 2, "lost": partName(0)})

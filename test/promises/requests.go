@@ -114,7 +114,7 @@ func (j *judge) checkRequest(l *storeTimeline, r Request) {
 		j.require(LogOrder, !strings.HasPrefix(key, j.logPrefix), "the log entry %s is deleted", key)
 		j.require(Fence, !strings.HasPrefix(key, claimPrefix), "the claim %s is deleted", key)
 		rollback := j.log.withdrawn[key]
-		j.require(Publication, !visible(key) && key != successKey || rollback != nil || j.replaces(key), "%s is deleted from the output", key)
+		j.require(Publication, !visible(key) && key != successKey || rollback != nil || j.replaces(key) || j.isDecoy(key), "%s is deleted from the output", key)
 		switch {
 		case rollback != nil:
 			j.after(Publication, l, j.logKey(rollback.Number), r.Start, key+" is deleted")
