@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/smithy-go"
@@ -20,7 +21,7 @@ import (
 func MayPass(err error) bool {
 	reply, wasSent := errors.AsType[*awshttp.ResponseError](err)
 	switch {
-	case is[passing](err):
+	case is[passing](err), wasRetried(err):
 		return true
 	case !is[smithy.APIError](err):
 		return wasSent // Its reply is missing or damaged.
@@ -28,6 +29,17 @@ func MayPass(err error) bool {
 		return reply.HTTPStatusCode() != http.StatusNotImplemented
 	}
 	return IsThrottling(err) || retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool()
+}
+
+// wasRetried reports whether one of the SDK's clients has run out of tries at a reply. Each has rules of its own, and
+// those that fetch credentials are out of our reach. A source that has not replied may not exist: see [Credentials.After].
+func wasRetried(err error) bool {
+	return (is[*retry.MaxAttemptsError](err) || is[ratelimit.QuotaExceededError](err)) && is[withStatus](err)
+}
+
+type withStatus interface {
+	error
+	HTTPStatusCode() int
 }
 
 // IsThrottling reports whether a service has asked for fewer requests.
