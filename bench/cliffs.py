@@ -156,7 +156,7 @@ def parse():
     parser.add_argument("--binary", type=os.path.abspath, default="bin/lockstep")
     parser.add_argument("--flags", default="", help="more flags for every join")
     parser.add_argument("--dir", default="/dev/shm", help="where data goes")
-    # Off, since tables take room. Set it to study a slow one. No gain measured; no journal entry.
+    # Off, since tables take room. Set it to study a slow one.
     parser.add_argument("--keep", type=pathlib.Path, metavar="DIR", help="leave the tables there")
     parser.add_argument("--timeout", type=float, default=300, help="seconds after which a command counts as failed")
     return parser.parse_args()

@@ -43,8 +43,7 @@ type Local struct {
 	// journal/punching.md.
 	NAT string
 	// WorkersPerNAT share a gateway. The default is 1.
-	// More than one tests workers that have the same public address, and is for that alone. No gain was measured, and no
-	// journal entry discusses it.
+	// More than one tests workers that have the same public address, and is for that alone.
 	WorkersPerNAT int
 	// NATTimeout is how long a gateway keeps an idle mapping. The default is 300 s.
 	NATTimeout time.Duration
@@ -77,8 +76,7 @@ type Local struct {
 	// See journal/lab-faults.md.
 	Faults string
 	// Profile is a directory into which each worker writes a CPU profile.
-	// It is off because it writes a file for each worker. Set it to see where their CPU time goes. Neither gain nor cost was
-	// measured, and no journal entry discusses it.
+	// It is off because it writes a file for each worker. Set it to see where their CPU time goes.
 	Profile string
 }
 

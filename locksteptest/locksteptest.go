@@ -35,7 +35,7 @@ type Options struct {
 	Exchange  lockstep.Exchange
 	Recovery  lockstep.Recovery
 	// Kills are the workers to kill. A job that ends before one of them fails the test.
-	// There are none by default. Give some to test that a program survives a death. No gain was measured, and no journal entry discusses it.
+	// There are none by default. Give some to test that a program survives a death.
 	Kills []Kill
 }
 
@@ -45,7 +45,7 @@ type Kill struct {
 	Rank  lockstep.Rank
 	Round int
 	// BeforeStep kills it before its step instead, while the other ranks wait for it.
-	// It is off because determinism then goes untested. Turn it on to test that wait. No gain was measured, and no journal entry discusses it.
+	// It is off because determinism then goes untested. Turn it on to test that wait.
 	BeforeStep bool
 }
 

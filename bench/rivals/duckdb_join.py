@@ -9,8 +9,7 @@ import duckdb
 
 left, right, keys, out, spill, *options = sys.argv[1:]
 how = options.pop(0) if options[:1] == ["left"] else "inner"
-# Off, since keeping the order restricts the rival. Give it for a sorted table, whose order a lookup keeps. No gain measured;
-# no journal entry.
+# Off, since keeping the order restricts the rival. Give it for a sorted table, whose order a lookup keeps.
 ordered = options[:1] == ["ordered"]
 db = duckdb.connect(config={"preserve_insertion_order": ordered, "temp_directory": spill})
 db.execute("SET enable_progress_bar = false")

@@ -29,7 +29,7 @@ var (
 	total    = flag.Int("mib", 2048, "MiB that each machine sends in all")
 	block    = flag.Int("block", 1024, "KiB that a stream sends to one machine before it waits for the receipt")
 	streams  = flag.Int("streams", 4, "blocks that a machine has in flight")
-	// Off, so that the network sets the pace. Set it to try a slower sender. No gain measured; no journal entry.
+	// Off, so that the network sets the pace. Set it to try a slower sender.
 	limit   = flag.Float64("rate", 0, "MB/s that a machine sends at most (0: receipts alone set the pace)")
 	timeout = flag.Duration("timeout", 2*time.Minute, "the limit on the whole run")
 )

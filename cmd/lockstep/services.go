@@ -110,8 +110,7 @@ type service struct {
 func (s *service) addFlags(cmd *cobra.Command) {
 	s.name = cmd.Name()
 	cmd.Flags().StringSliceVar(&s.listen, "listen", nil, "addresses to serve workers on")
-	// It is off because it opens one more port. Turn it on for a service that runs for long and is monitored. No gain was
-	// measured, and no journal entry discusses it.
+	// It is off because it opens one more port. Turn it on for a service that runs for long and is monitored.
 	cmd.Flags().StringVar(&s.metrics, "metrics", "", "address to serve Prometheus metrics on, at /metrics")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if len(s.listen) == 0 {

@@ -39,7 +39,7 @@ job runs or after. It exits with 2 if there is no job there.`,
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "", "the `URL` of the job's output")
-	// It is off because the text is for people. Turn it on in a script. No gain was measured, and no journal entry discusses it.
+	// It is off because the text is for people. Turn it on in a script.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	require(cmd, "out")
 	addBucketFlags(cmd.Flags(), new([]string), new([]string))

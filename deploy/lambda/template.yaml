@@ -14,8 +14,7 @@ Parameters:
     Type: String
     Default: ""
     Description: Workers can read only below this.
-  # Off, so that workers can read no more than they must. Set it if the tables lie apart. No gain was measured, and no
-  # journal entry discusses it.
+  # Off, so that workers can read no more than they must. Set it if the tables lie apart.
   SecondInputBucket:
     Type: String
     Default: ""
@@ -35,8 +34,7 @@ Parameters:
     Type: String
     AllowedPattern: ".+/"
     Description: Every job's --out lies below this, and workers can write nowhere else. It ends in a slash.
-  # Lets workers use buckets that encrypt with your own key. Off, since other buckets need no such permission. No gain was
-  # measured, and no journal entry discusses it.
+  # Lets workers use buckets that encrypt with your own key. Off, since other buckets need no such permission.
   KmsKeyArn:
     Type: String
     Default: ""
@@ -58,7 +56,7 @@ Parameters:
     Default: provided.al2023
     Description: For the zip of a Python program, python3.13 or whichever it was made for.
   # With SubnetId, makes a machine that workers can reach. Off, since it needs your network and is paid for while it exists.
-  # Set both if you have no such machine. No gain was measured, and no journal entry discusses it.
+  # Set both if you have no such machine.
   VpcId:
     Type: String
     Default: ""

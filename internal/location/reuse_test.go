@@ -14,7 +14,7 @@ import (
 
 var (
 	seeds = flag.Uint64("seeds", 300, "random stories for each way to reuse a location")
-	// Tries more orders. Off for its time; `make reuse` turns it on. No gain measured; no journal entry.
+	// Tries more orders. Off for its time; `make reuse` turns it on.
 	everyPair = flag.Bool("every-pair", false, "wake the old job at every step of the new one, and use a real directory too")
 )
 

@@ -18,7 +18,7 @@ import (
 	"lockstep/test/s3server"
 )
 
-// Off, since it needs a store of yours. Set it before trusting jobs to one. No gain measured; no journal entry.
+// Off, since it needs a store of yours. Set it before trusting jobs to one.
 var given = flag.String("store", "", "test the store at this `URL` alone, with the AWS settings of the environment")
 
 // A testStore is a URL with nothing at or beside it.

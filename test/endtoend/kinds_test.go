@@ -15,7 +15,7 @@ import (
 	"lockstep/test/s3server"
 )
 
-// Tries more joins. Off for its time; `make kinds` turns it on. No gain measured; no journal entry.
+// Tries more joins. Off for its time; `make kinds` turns it on.
 var everyKind = flag.Bool("every-kind", false, "try each seed of TestKindsOfJoin with every kind, plan and number of workers")
 
 var kinds = []string{"left", "right", "full", "semi", "anti", "inner"}

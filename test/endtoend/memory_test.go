@@ -11,7 +11,7 @@ import (
 	"lockstep/test/duck"
 )
 
-// Tries more tables. Off for its time; `make memory` turns it on. No gain measured; no journal entry.
+// Tries more tables. Off for its time; `make memory` turns it on.
 var allShapes = flag.Bool("all-shapes", false, "hold workers to their memory on the large tables too")
 
 // noise is SQL for about so many bytes that differ from row i to the next.

@@ -37,7 +37,7 @@ var jobFlags = []string{"--workers", strconv.Itoa(workers), "--rounds", "5", "--
 
 var (
 	binary = flag.String("binary", "", "the lockstep to test (default: build it)")
-	// Off, since records take disk. Turn it on to study a run that passes. No gain measured; no journal entry.
+	// Off, since records take disk. Turn it on to study a run that passes.
 	keep = flag.Bool("keep", false, "keep the records of runs that pass too")
 )
 

@@ -12,7 +12,7 @@ import (
 	"lockstep/test/s3proxy"
 )
 
-// Tries more joins. Off for its time; `make more-faults` turns it on. No gain measured; no journal entry.
+// Tries more joins. Off for its time; `make more-faults` turns it on.
 var everyLeftover = flag.Bool("every-leftover", false, "run each leftover-* and buckets-* scenario for each of its joins, not only for one")
 
 // A leftoverJob is a lookup in one round whose links are so slow that a rank which loses a

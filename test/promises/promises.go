@@ -54,7 +54,7 @@ type Record struct {
 	InputRows map[string]int64
 	// Lossy says that events may be missing, as when their collector was killed.
 	// What is there must still agree.
-	// Off, since it checks less. Turn it on only for such a run. No gain measured; no journal entry.
+	// Off, since it checks less. Turn it on only for such a run.
 	Lossy bool
 	// Damaged has the keys of the checkpoints and files that the store is known to
 	// have lost or damaged. Nothing else excuses going back on a saved round.
@@ -62,7 +62,7 @@ type Record struct {
 	// Replaced has the files of an earlier job's output, which this one overwrites.
 	Replaced []string
 	// SkipHashes spares reading the output's files.
-	// Off, since it checks less. Turn it on if the output is too large to read. No gain measured; no journal entry.
+	// Off, since it checks less. Turn it on if the output is too large to read.
 	SkipHashes bool
 }
 

@@ -27,7 +27,7 @@ import (
 
 var (
 	binary = flag.String("binary", "", "the lockstep to test (default: build it)")
-	// Tries more combinations. Off for its time; `make reuse` turns it on. No gain measured; no journal entry.
+	// Tries more combinations. Off for its time; `make reuse` turns it on.
 	all = flag.Bool("all", false, "run every combination, not only those of inCI")
 )
 

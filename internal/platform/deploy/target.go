@@ -31,7 +31,7 @@ type Target struct {
 	Zip string
 	// Function, if set, is the name or ARN of the function whose code is replaced, or several with commas between them.
 	Function string
-	// Arch is AMD64 by default. Choose ARM64 for a function on Graviton. No gain was measured, and no journal entry discusses it.
+	// Arch is AMD64 by default. Choose ARM64 for a function on Graviton.
 	Arch Arch
 }
 

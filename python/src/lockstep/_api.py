@@ -268,8 +268,7 @@ def dry_run_sql(query: str, *, tables: Mapping[str, Table], out: Out, **flags: F
 
 
 def _describe(out: Any, flags: dict[str, Flag], command: Callable[[bool, dict[str, Flag], Observer], _command.Outcome]) -> str:
-    # Off here, since the answer is returned as text. Turn it on to see what the command prints meanwhile. No gain was
-    # measured, and no journal entry discusses it.
+    # Off here, since the answer is returned as text. Turn it on to see what the command prints meanwhile.
     progress = bool(flags.pop("progress", False))
     write = _write_to(out, flags.pop("mode", None), flags.pop("txn", None), flags)
     observe = write.note_input if write else _ignore

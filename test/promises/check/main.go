@@ -26,7 +26,7 @@ import (
 func main() {
 	record := promises.Record{Damaged: map[string]bool{}}
 	out := flag.String("out", "", "the job's output location: a directory, or s3://bucket/prefix with the usual AWS settings")
-	// Off, since it checks less. Turn it on for a job that was meant to stop or fail. No gain measured; no journal entry.
+	// Off, since it checks less. Turn it on for a job that was meant to stop or fail.
 	unfinished := flag.Bool("unfinished", false, "allow a job that has not published its output")
 	flag.StringVar(&record.Prefix, "prefix", "", "how the output's keys begin in --requests, if --out is a copy")
 	// Off by default: see promises.Record.Lossy.

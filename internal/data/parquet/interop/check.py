@@ -188,7 +188,7 @@ def main():
         originals.mkdir()
         table = write_with_pyarrow(originals)
         write_with_duckdb(originals, table)
-        # Adds a reader. Off, since it needs Java; `make interop` turns it on. No gain measured; no journal entry.
+        # Adds a reader. Off, since it needs Java; `make interop` turns it on.
         spark = start_spark(originals, table) if "--spark" in sys.argv else None
         for codec in ["snappy", "zstd", "none"]:
             copies = pathlib.Path(root, codec)

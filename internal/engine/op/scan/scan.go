@@ -25,8 +25,7 @@ type Options struct {
 	// Ahead is how many segments are begun before anyone asks for them.
 	Ahead int
 	// Release lets each input go as soon as its last segment is begun.
-	// That frees its memory sooner, and is off because the input cannot be scanned again. Turn it on for an input's last
-	// scan. No gain was measured, and no journal entry discusses it.
+	// That frees its memory sooner, and is off because the input cannot be scanned again. Turn it on for an input's last scan.
 	Release bool
 	// Prune leaves out the row groups in which no row can pass it, for pieces that were planned without the filter.
 	Prune *where.Filter
