@@ -69,7 +69,7 @@ func (b *bucket) takeAhead(ctx context.Context, o Object, from, to int64) []byte
 		return nil
 	}
 	full := a.full[(to-1)/aheadPart]
-	if to-from >= aheadPart { // Less, such as a footer, comes sooner by a request of its own.
+	if to-from >= min(aheadPart, o.Size) { // A small piece, such as a footer, comes sooner by a request of its own.
 		select {
 		case <-full:
 		case <-a.ended:

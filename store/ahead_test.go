@@ -15,8 +15,8 @@ import (
 )
 
 // serveOne serves an object. The first request gets half of it, and then whatever its handler does.
-func serveOne(t *testing.T, rest func(w http.ResponseWriter, half []byte)) (context.Context, Store, Object, []byte) {
-	data := make([]byte, 4*aheadPart)
+func serveOne(t *testing.T, size int, rest func(w http.ResponseWriter, half []byte)) (context.Context, Store, Object, []byte) {
+	data := make([]byte, size)
 	_, _ = rand.Read(data)
 	var requests atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -52,7 +52,7 @@ func callsOf(ctx context.Context) int64 {
 
 func TestAPartIsGivenBeforeTheRestComesAndIsNeverWrittenAgain(t *testing.T) {
 	first := make(chan struct{})
-	ctx, s, o, data := serveOne(t, func(w http.ResponseWriter, half []byte) {
+	ctx, s, o, data := serveOne(t, 4*aheadPart, func(w http.ResponseWriter, half []byte) {
 		<-first
 		breakOff(w, half)
 	})
@@ -71,7 +71,7 @@ func TestAPartIsGivenBeforeTheRestComesAndIsNeverWrittenAgain(t *testing.T) {
 }
 
 func TestWhatIsReadAheadIsServedOnceAndOnlyAsItsOwnVersion(t *testing.T) {
-	ctx, s, o, data := serveOne(t, sendRest)
+	ctx, s, o, data := serveOne(t, 4*aheadPart, sendRest)
 	ReadAhead(ctx, ctx, Object{s.URL(o.Key), o.Size, o.Version})
 	got := make([]byte, o.Size)
 	if err := s.ReadAt(ctx, Object{o.Key, o.Size, "2"}, got, 0); !errors.Is(err, ErrChanged) {
@@ -86,9 +86,24 @@ func TestWhatIsReadAheadIsServedOnceAndOnlyAsItsOwnVersion(t *testing.T) {
 	}
 }
 
+func TestASmallObjectThatIsOnItsWayIsNotDownloadedAgain(t *testing.T) {
+	asked := make(chan struct{})
+	ctx, s, o, data := serveOne(t, 100, func(w http.ResponseWriter, half []byte) {
+		close(asked)
+		time.Sleep(100 * time.Millisecond) // A read that did not wait would be sent meanwhile.
+		sendRest(w, half)
+	})
+	go ReadAhead(ctx, ctx, Object{s.URL(o.Key), o.Size, o.Version})
+	<-asked
+	got := make([]byte, o.Size)
+	if err := s.ReadAt(ctx, o, got, 0); err != nil || !bytes.Equal(got, data) || callsOf(ctx) != 1 {
+		t.Errorf("the bytes are wrong, or took %d calls: %v", callsOf(ctx), err)
+	}
+}
+
 func TestWhatAnEarlyDownloadLacksComesFromTheStore(t *testing.T) {
 	stop := make(chan context.CancelFunc, 1)
-	ctx, s, o, data := serveOne(t, func(w http.ResponseWriter, half []byte) {
+	ctx, s, o, data := serveOne(t, 4*aheadPart, func(w http.ResponseWriter, half []byte) {
 		(<-stop)()
 		breakOff(w, half)
 	})
@@ -112,7 +127,7 @@ func TestAnEarlyDownloadGoesOnButAsksNoMoreOnceItsTimeIsOver(t *testing.T) {
 	for name, rest := range map[string]func(http.ResponseWriter, []byte){"whole": sendRest, "broken off": breakOff} {
 		t.Run(name, func(t *testing.T) {
 			asking, end := context.WithCancel(t.Context())
-			ctx, s, o, _ := serveOne(t, func(w http.ResponseWriter, half []byte) {
+			ctx, s, o, _ := serveOne(t, 4*aheadPart, func(w http.ResponseWriter, half []byte) {
 				<-asking.Done()
 				rest(w, half)
 			})
