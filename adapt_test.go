@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lockstep/internal/coordinator"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 )
 
@@ -23,7 +24,7 @@ func TestReplanIsToldWhetherAWorkerHasCrashed(t *testing.T) {
 			Step:   func(context.Context, *Round) error { return nil },
 			Replan: func(_ context.Context, s *Saved) (*Plan, error) { return &Plan{Label: fmt.Sprint(s.Crashed)}, nil },
 		}
-		next, err := p.adapt().Plan(t.Context(), coordinator.Config{}, coordinator.Plan{Last: &joblog.Plan{}, Crashed: crashed})
+		next, err := p.adapt().Plan(t.Context(), coordinator.Config{}, machine.Plan{Last: &joblog.Plan{}, Crashed: crashed})
 		if err != nil || next.Label != fmt.Sprint(crashed) {
 			t.Errorf("with %v, the plan is %+v: %v", crashed, next, err)
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lockstep/internal/coordinator"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/limits"
 	"lockstep/internal/location"
 	"lockstep/internal/platform/submit"
@@ -224,7 +225,7 @@ func (j Job) config() coordinator.Config {
 			Topology: control.Topology(j.Topology), Exchange: control.ExchangeMode(j.Exchange), RequireDirect: j.RequireDirect,
 			Recheck: store.Recheck(j.Recheck), Elastic: j.Program.Elastic, Access: j.access(),
 		},
-		Recovery: coordinator.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
+		Recovery: machine.RecoveryMode(j.Recovery), RoundTimeout: j.RoundTimeout, Overwrite: j.Overwrite,
 		Spares: j.spares(), MaxRows: j.MaxRows, MaxCost: j.MaxCost,
 		RunID: location.RunID{Text: j.RunID, Random: j.randomRunID}, Pinned: j.Program.isPinned(),
 	}

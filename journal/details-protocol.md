@@ -284,7 +284,7 @@ Correctness depends on none of these timers. A wrong suspicion replaces a health
 By default nobody is, since a rank that has more to compute looks the same. A join has [others do a slow worker's work](#work-that-changes-rank). Any other program
 waits, until the worker [has failed](#who-has-failed), which includes links that deliver next to nothing, or its lifetime ends.
 
-A Go program can ask for more with `Plan.ReplaceSlow`, as a join does with `--exchange store`. [One rule](../internal/coordinator/slow.go) then applies:
+A Go program can ask for more with `Plan.ReplaceSlow`, as a join does with `--exchange store`. [One rule](../internal/coordinator/machine/slow.go) then applies:
 
 - A rank **waits** if it has finished, or has sent nearly all of its data and lacks that of a third of the ranks or fewer.
 - A worker's **lag** grows while it works and half of the ranks wait, and otherwise falls. It also falls while the worker goes on producing rows beyond twice their average.

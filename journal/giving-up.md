@@ -18,7 +18,7 @@ killed for its memory, took eleven workers, and the message only guessed at the 
 
 ## The rules
 
-What is done to a job ends it only at the deadline. What its steps do is counted to three. `internal/coordinator/giveup.go` has both.
+What is done to a job ends it only at the deadline. What its steps do is counted to three. `internal/coordinator/machine/giveup.go` has both.
 
 ### Where an outage is waited out
 

@@ -25,7 +25,7 @@ And a round still waits for a slow worker's empty result. At 500 kbit/s that cam
 1. **Delete the field.** Programs would stop compiling, and lose the gains below.
 2. **Keep the old rule for them.** It would be the coordinator's most intricate code, with no user in this repository.
 3. **Turn a simple rule on for all.** Nothing tells a slow worker from a rank that has more to compute, so no.
-4. **A simple rule for those that ask.** This was built: `internal/coordinator/slow.go`, with two constants.
+4. **A simple rule for those that ask.** This was built: `internal/coordinator/machine/slow.go`, with two constants.
 
 It knows no rates. A worker's lag grows while it works and half of the ranks wait, and falls otherwise. At 12 s it is replaced. The lag may be negative within an attempt, which does the work of several old rules.
 A long round gets a long patience, since a successor would need as long again. And a successor begins with the attempt's age to its credit, so it has time to catch up.

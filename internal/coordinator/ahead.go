@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/net/listener"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -44,7 +45,7 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 			return
 		}
 		// Whatever goes wrong here goes wrong again when the job is served.
-		_ = s.serve(ctx, lent, func(ctx context.Context, _ Conn, raw *listener.Conn, config *tls.Config) {
+		_ = s.serve(ctx, lent, func(ctx context.Context, _ machine.Conn, raw *listener.Conn, config *tls.Config) {
 			conn := tls.Server(raw, config)
 			_ = raw.SetDeadline(time.Now().Add(helloTimeout))
 			if conn.Handshake() != nil {

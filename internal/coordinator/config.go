@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/build"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
 	"lockstep/internal/location"
@@ -23,8 +24,8 @@ type Config struct {
 	Build build.ID `json:"build,omitzero"`
 	// Spares is how many workers to launch beyond one for each rank.
 	// Off by default: see lockstep.Job.Spares.
-	Spares   int          `json:"spares,omitempty"`
-	Recovery RecoveryMode `json:"recovery"`
+	Spares   int                  `json:"spares,omitempty"`
+	Recovery machine.RecoveryMode `json:"recovery"`
 	// RoundTimeout is how long the job may go without progress: see giveup.go. Before its
 	// first round and after its last, that is any request to the store that succeeds.
 	RoundTimeout time.Duration `json:"round_timeout"`
@@ -81,22 +82,22 @@ type Config struct {
 	Pinned bool           `json:"-"`
 }
 
-// RecoveryMode says how much work is done again when a worker dies.
-type RecoveryMode string
-
-// The recovery modes.
-const (
-	Confined RecoveryMode = "confined" // only the dead worker's step
-	// Off by default: see lockstep.RecoveryRound.
-	RedoRound RecoveryMode = "round" // every rank's step
-)
-
 // forWorkers returns what a worker is told.
 func (c Config) forWorkers() *control.Settings {
 	if c.WithholdArgs {
 		c.Args = nil
 	}
 	return &c.Settings
+}
+
+// ForMachine returns what the protocol needs to know.
+func (c Config) ForMachine() machine.Config {
+	c = c.WithDefaults()
+	return machine.Config{
+		Settings: *c.forWorkers(), Build: c.Build, Spares: c.Spares, Recovery: c.Recovery, RoundTimeout: c.RoundTimeout,
+		MaxRows: c.MaxRows, MaxCost: c.MaxCost, Coordinators: c.Coordinators, Platform: c.Platform,
+		Job: c.Job, Takeover: c.Takeover, Stop: c.Stop, Admissions: c.Admissions, Retirements: c.Retirements, Used: c.Used,
+	}
 }
 
 // run is Run as workers know it, or zero if there is none.
@@ -116,7 +117,7 @@ func (c Config) WithDefaults() Config {
 	c.Memory = cmp.Or(c.Memory, limits.DefaultMemory)
 	c.Lifetime = cmp.Or(c.Lifetime, limits.DefaultLifetime)
 	c.RoundTimeout = cmp.Or(c.RoundTimeout, 20*time.Minute)
-	c.Recovery = cmp.Or(c.Recovery, Confined)
+	c.Recovery = cmp.Or(c.Recovery, machine.Confined)
 	c.Exchange = cmp.Or(c.Exchange, control.Direct)
 	switch {
 	case c.RequireDirect:

@@ -1,3 +1,6 @@
+// Package coordinator runs the protocol of package machine against the world: it takes charge of
+// a job's log, serves the workers' connections, launches workers and publishes the output.
+// It also has the standby, which waits for a coordinator to fall silent.
 package coordinator
 
 import (
@@ -14,6 +17,7 @@ import (
 
 	"lockstep/internal/build"
 	"lockstep/internal/coordinator/detector"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
 	"lockstep/internal/proto/control"
@@ -34,6 +38,10 @@ const (
 	reportTimeout = time.Second
 	tidyTimeout   = 5 * time.Second
 )
+
+// ErrOtherBuild is why a coordinator does not lead a run.
+var ErrOtherBuild = errors.New("the coordinator is another build than the one that submitted the job: " +
+	"give a standby that build, or if the executable was replaced meanwhile, run the command again")
 
 // Coordinator holds everything that is needed to run one job.
 type Coordinator struct {
@@ -115,8 +123,8 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	log, config := found.Log, c.Config
 	config.Access = store.ClientOf(ctx).Access()
 	d := &driver{
-		Coordinator: c, owner: found.Owner, log: log, machine: NewMachine(config, log), early: early,
-		conns: map[Conn]workerConn{}, calls: make(chan func(), c.Config.Ranks),
+		Coordinator: c, owner: found.Owner, log: log, machine: machine.New(config.ForMachine(), log), early: early,
+		conns: map[machine.Conn]workerConn{}, calls: make(chan func(), c.Config.Ranks),
 	}
 	err = d.run(ctx)
 	stopLaunching()
@@ -358,7 +366,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 			e.Takeover.RunID = submission.NeededRunID()
 			watchdog.Feed(ctx)
 			defer c.tellAhead(ctx, log.Job, c.objectsAhead())()
-			e.Next, err = c.Plan(ctx, c.Config, Plan{})
+			e.Next, err = c.Plan(ctx, c.Config, machine.Plan{})
 			return cmp.Or(err, ctx.Err()) // A plan that comes too late must not begin the job.
 		})
 		if err == nil {
@@ -399,7 +407,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 // sinceLastEntry returns the time that a takeover finds to have passed. The job's clock counts that in which
 // the last coordinator was in charge, and some of the rest, or a job whose coordinators keep failing would never time out.
 func (c Config) sinceLastEntry(log *joblog.History) (counted, uncounted time.Duration) {
-	const usual = reconnectGrace + detector.AckTimeout
+	const usual = machine.ReconnectGrace + detector.AckTimeout
 	if c.Began.IsZero() {
 		return usual, 0
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lockstep/internal/coordinator/detector"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
 	"lockstep/internal/proto/control"
@@ -24,7 +25,7 @@ import (
 const (
 	progressInterval = 250 * time.Millisecond
 	// A coordinator that has been replaced must let its workers go within its
-	// successor's reconnectGrace. Losing the location is rarer, and less urgent.
+	// successor's ReconnectGrace. Losing the location is rarer, and less urgent.
 	fenceInterval, claimInterval = time.Second, 5 * time.Second
 	// finalUsageTimeout is how long dismissed workers get to report their final usage, and the store to confirm an entry that is on its way.
 	finalUsageTimeout = time.Second
@@ -45,10 +46,10 @@ type driver struct {
 	*Coordinator
 	owner   *location.Owner // the loop replaces it if the job writes another claim
 	log     *joblog.History
-	machine *Machine
+	machine *machine.Machine
 	early   *earlyLaunches
 	readers *readers
-	conns   map[Conn]workerConn
+	conns   map[machine.Conn]workerConn
 	// standbys are told if the job ends.
 	standbys []net.Conn
 	calls    chan func()
@@ -106,7 +107,7 @@ func (d *driver) run(interrupted context.Context) error {
 		})
 	}
 	defer context.AfterFunc(interrupted, func() {
-		err := errors.New(interruption)
+		err := errors.New(machine.Interruption)
 		d.post(ctx, func() { d.fail(err) })
 		select {
 		case <-ctx.Done():
@@ -115,7 +116,7 @@ func (d *driver) run(interrupted context.Context) error {
 		}
 	})()
 
-	ticks, progress := time.Tick(TickInterval), time.Tick(progressInterval)
+	ticks, progress := time.Tick(machine.TickInterval), time.Tick(progressInterval)
 	fence, claim := time.Tick(fenceInterval), time.Tick(claimInterval)
 	for d.act(ctx); !d.done(); d.act(ctx) {
 		var next func()
@@ -267,11 +268,11 @@ func (d *driver) act(ctx context.Context) {
 	}
 }
 
-func (d *driver) perform(ctx context.Context, action Action) {
+func (d *driver) perform(ctx context.Context, action machine.Action) {
 	switch a := action.(type) {
 	case event.Event:
 		d.Events.Record(a)
-	case Send:
+	case machine.Send:
 		if s, ok := d.conns[a.To]; ok {
 			select {
 			case s.outbox <- a.Message:
@@ -279,34 +280,34 @@ func (d *driver) perform(ctx context.Context, action Action) {
 				control.Reset(s.tcp)
 			}
 		}
-	case Hangup:
+	case machine.Hangup:
 		if s, ok := d.conns[a.Conn]; ok {
 			_ = s.tcp.SetDeadline(time.Now().Add(lingerTimeout))
 			close(s.outbox)
 			delete(d.conns, a.Conn)
 		}
-	case Launch:
+	case machine.Launch:
 		ticket := control.Ticket{Job: d.log.Job, Peer: wire.Peer{Rank: a.Rank, Incarnation: a.Incarnation}}
 		early := d.early.take(ticket)
 		d.spawn(ctx, func() func() {
 			err := d.launchOnce(ctx, early, ticket)
 			return func() { d.machine.Launched(a.Rank, err) }
 		})
-	case CheckQuota:
+	case machine.CheckQuota:
 		d.spawn(ctx, func() func() {
 			atQuota := d.AtQuota != nil && d.AtQuota(ctx, a.Rank)
 			return func() { d.machine.QuotaChecked(a.Rank, atQuota) }
 		})
-	case AskCrash:
+	case machine.AskCrash:
 		if job := d.log.Job; d.Crash != nil {
 			d.spawn(ctx, func() func() {
 				how := d.Crash(ctx, job, a.Worker, a.HungUp)
 				return func() { d.machine.Crashed(a.Worker.Rank, how) }
 			})
 		}
-	case Plan:
+	case machine.Plan:
 		config := d.Config
-		config.Memory = d.machine.config.Memory
+		config.Memory = d.machine.Memory()
 		d.spawn(ctx, func() func() {
 			next, err := d.Plan(ctx, config, a)
 			if err != nil {
@@ -314,13 +315,13 @@ func (d *driver) perform(ctx context.Context, action Action) {
 			}
 			return func() { d.machine.Planned(next) }
 		})
-	case Append:
+	case machine.Append:
 		d.append(ctx, a.Entry, 0)
-	case Publish:
+	case machine.Publish:
 		d.publish(ctx)
-	case End:
+	case machine.End:
 		d.end(a.Failure)
-	case Resign:
+	case machine.Resign:
 		d.end(ErrResigned)
 	}
 }
@@ -360,7 +361,7 @@ func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration
 	owner := d.owner
 	var entries []joblog.Entry
 	if pause == 0 && (e.Save != nil || e.Redo != nil) {
-		entries = append(slices.Clip(d.machine.log.Entries), e)
+		entries = append(slices.Clip(d.log.Entries), e)
 	}
 	d.spawn(ctx, func() func() {
 		givenUp := owner.ListGivenUp(ctx, entries)
@@ -409,7 +410,7 @@ func (d *driver) discardWithdrawn(ctx context.Context) {
 
 func (d *driver) publish(ctx context.Context) {
 	began, owner := time.Now(), d.owner
-	publishing, stop := d.readers.withinMaxCost(d.readers.forPublishing(ctx, d.log), d.machine.usage())
+	publishing, stop := d.readers.withinMaxCost(d.readers.forPublishing(ctx, d.log), d.machine.Usage())
 	d.spawn(ctx, func() func() {
 		defer stop(nil)
 		// The log is committed, so the loop does not change it until we answer.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
@@ -32,15 +33,10 @@ func (e *earlyLaunches) start(ctx context.Context, c *Coordinator, job wire.Job)
 	}
 	e.answers = map[earlyTicket]chan error{}
 	for r := range wire.Rank(c.Config.Ranks + c.Config.Spares) {
-		ticket, answer := control.Ticket{Job: job, Peer: firstHolder(r)}, make(chan error, 1)
+		ticket, answer := control.Ticket{Job: job, Peer: machine.FirstHolder(r)}, make(chan error, 1)
 		e.answers[earlyTicket{job, ticket.Peer}] = answer
 		e.launching.Go(func() { answer <- c.launch(ctx, ticket) })
 	}
-}
-
-// firstHolder returns the incarnation that a new job launches first for a rank.
-func firstHolder(r wire.Rank) wire.Peer {
-	return wire.Peer{Rank: r, Incarnation: wire.NewIncarnation(1, uint32(r)+1)}
 }
 
 // take returns the channel that gets the result of a ticket's early launch, or nil

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	it "lockstep/internal/proto/identity/identitytest"
@@ -23,7 +24,7 @@ func TestAStandbyReadsARestoredLogAnew(t *testing.T) {
 	g, second := newLiveJob(t), it.Must(net.Listen("tcp4", it.AnyPort))
 	c := &Coordinator{
 		Config: Config{Settings: control.Settings{Out: g.out, Ranks: 1}, Run: "first"}, Address: "127.0.0.1:1", // where nobody answers
-		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+		Plan: func(context.Context, Config, machine.Plan) (*joblog.Plan, error) { return &g.plan, nil },
 	}
 	job := it.Must(c.prepare(t.Context(), func(wire.Job) {})).Job
 	c.Config.Job, c.Config.Takeover, c.Address = job, true, second.Addr().String()
@@ -49,7 +50,7 @@ func TestAStandbyTakesOverThoughACopyHasItsLeadersPort(t *testing.T) {
 		g, port, original := newLiveJob(t), it.Must(net.Listen("tcp4", it.AnyPort)), t.TempDir()
 		c := &Coordinator{
 			Config:  Config{Settings: control.Settings{Out: original, Ranks: 2}, Command: "original", Coordinators: []string{port.Addr().String()}},
-			Address: port.Addr().String(), Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+			Address: port.Addr().String(), Plan: func(context.Context, Config, machine.Plan) (*joblog.Plan, error) { return &g.plan, nil },
 		}
 		g.job = it.Must(c.prepare(t.Context(), func(wire.Job) {})).Job
 		if err := os.CopyFS(g.out, os.DirFS(original)); err != nil {
@@ -77,7 +78,7 @@ func TestAStandbyChargesTheRoundOnlyWithTimeThatItHasSeenPass(t *testing.T) {
 	c := &Coordinator{
 		Config:    Config{Settings: control.Settings{Out: g.out, Ranks: 1}},
 		Authority: g.Authority, Listener: seenListener{port, seen}, Address: port.Addr().String(),
-		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+		Plan: func(context.Context, Config, machine.Plan) (*joblog.Plan, error) { return &g.plan, nil },
 	}
 	log := it.Must(c.prepare(t.Context(), func(wire.Job) {})).Log
 	fallSilent, configs := c.tell(t.Context(), ending{}), make(chan Config, 1)
@@ -101,7 +102,7 @@ func TestTheStandbyOfACopyIsNotTheOriginalCommands(t *testing.T) {
 	g := newLiveJob(t)
 	c := &Coordinator{
 		Config:  Config{Settings: control.Settings{Out: t.TempDir(), Ranks: 1}, Command: "original"},
-		Address: "127.0.0.1:1", Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+		Address: "127.0.0.1:1", Plan: func(context.Context, Config, machine.Plan) (*joblog.Plan, error) { return &g.plan, nil },
 	}
 	it.Must(c.prepare(t.Context(), func(wire.Job) {}))
 	if err := os.CopyFS(g.out, os.DirFS(c.Config.Out)); err != nil {
@@ -127,32 +128,6 @@ func TestACommandHearsThatItsStandbyLeadsAndHasSucceeded(t *testing.T) {
 	}
 }
 
-func TestAnInterruptedCoordinatorCountsASaveThatIsOnItsWay(t *testing.T) {
-	s := newHarness(t, 1)
-	s.finish(1)
-	s.Planned(&joblog.Plan{})
-	var save Append
-	for _, a := range s.Actions {
-		if a, is := a.(Append); is {
-			save = a
-		}
-	}
-	s.fail(interruption)
-	for c := range s.conns {
-		s.Closed(c, true)
-	}
-	d := driver{machine: s.Machine, appending: true}
-	if d.ended, d.endedAt = true, time.Now().Add(time.Hour); s.Connected() != 0 || d.done() {
-		t.Error("it does not wait for the store")
-	}
-	if s.Appended(save.Entry); s.Report().RoundsSaved != 1 {
-		t.Error("the round is not counted")
-	}
-	if d.endedAt = time.Now().Add(-time.Minute); !d.done() {
-		t.Error("a silent store holds it up")
-	}
-}
-
 type slowPuts struct {
 	store.Store
 	stored bool
@@ -167,12 +142,12 @@ func (s *slowPuts) Put(ctx context.Context, _ string, _ ...[]byte) error {
 func TestASlowStoreStillGetsTheStopOfAJobWithStandbys(t *testing.T) {
 	c := &Coordinator{
 		Config: Config{Settings: control.Settings{Out: t.TempDir(), Ranks: 1}, Command: "with standbys"},
-		Plan:   func(context.Context, Config, Plan) (*joblog.Plan, error) { return &joblog.Plan{}, nil },
+		Plan:   func(context.Context, Config, machine.Plan) (*joblog.Plan, error) { return &joblog.Plan{}, nil },
 	}
 	owner := it.Must(c.prepare(t.Context(), func(wire.Job) {})).Owner
 	puts := &slowPuts{Store: owner.Store}
 	owner.Store = puts
-	synctest.Test(t, func(t *testing.T) { c.tidy(t.Context(), owner, &report.Report{}, errors.New(interruption)) })
+	synctest.Test(t, func(t *testing.T) { c.tidy(t.Context(), owner, &report.Report{}, errors.New(machine.Interruption)) })
 	if !puts.stored {
 		t.Error("the report was given up")
 	}

@@ -4,18 +4,19 @@ import (
 	"context"
 	"fmt"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 )
 
 // Planner returns what follows a round. Before the first, Last and Save are nil.
 // If only Save is, Last does not suit the workers' life, memory or number, and its round is to be planned again.
-type Planner func(ctx context.Context, c Config, asked Plan) (*joblog.Plan, error)
+type Planner func(ctx context.Context, c Config, asked machine.Plan) (*joblog.Plan, error)
 
 // withSizeLimit rejects a plan that cannot be sent. It does so before the plan is
 // logged, so that the job can be resumed with a program that plans less.
 func (p Planner) withSizeLimit() Planner {
-	return func(ctx context.Context, c Config, asked Plan) (*joblog.Plan, error) {
+	return func(ctx context.Context, c Config, asked machine.Plan) (*joblog.Plan, error) {
 		plan, err := p(ctx, c, asked)
 		if err != nil {
 			return nil, err

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -89,7 +90,7 @@ func (r *readers) enforceMaxCost() {
 	defer r.mu.Unlock()
 	all := r.others
 	all.Add(r.usage)
-	if err := r.Config.checkCost(func() report.Usage { return all }); err != nil {
+	if err := r.Config.ForMachine().CheckCost(func() report.Usage { return all }); err != nil {
 		r.stop(err)
 	}
 }
@@ -110,7 +111,7 @@ func (r *readers) read(ctx context.Context, file store.Staged) store.Finding {
 			// Without a place in the quota it gets one of the readers that are running.
 			_ = r.launch(ctx, control.Ticket{Job: r.job, Peer: wire.Peer{Rank: place}})
 			for waits := true; waits; waits = !taken && r.connected.Load() > 0 && ctx.Err() == nil {
-				taken = r.offer(task, replacementGrace)
+				taken = r.offer(task, machine.ReplacementGrace)
 			}
 		}
 		if taken {

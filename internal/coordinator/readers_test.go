@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -89,7 +90,7 @@ func TestAFileOutlastsItsReaders(t *testing.T) {
 				running.Go(func() {
 					if got := r.read(t.Context(), store.Staged{}); got != test.want {
 						t.Errorf("when %s, the finding is %q", name, got)
-					} else if got == "" && time.Since(began) > 2*readerTries*replacementGrace {
+					} else if got == "" && time.Since(began) > 2*readerTries*machine.ReplacementGrace {
 						t.Errorf("when %s, a file waits for %s", name, time.Since(began))
 					}
 				})

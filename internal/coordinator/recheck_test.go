@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/net/rendezvous"
 	"lockstep/internal/proto/control"
@@ -43,7 +44,7 @@ func TestMaxCostStopsTheWorkersOfARecheckAndAHigherOneResumesIt(t *testing.T) {
 		called := make(chan struct{}, readerTries)
 		g.adjust = func(c *Coordinator) {
 			c.Address, c.Config.Rendezvous, c.Config.Ranks, c.Config.Takeover, c.Config.MaxCost = g.address, []string{meeting}, 1, false, limit
-			c.Plan = func(_ context.Context, _ Config, last Plan) (*joblog.Plan, error) {
+			c.Plan = func(_ context.Context, _ Config, last machine.Plan) (*joblog.Plan, error) {
 				return &joblog.Plan{Commit: last.Save != nil}, nil
 			}
 			c.Launch = func(_ context.Context, _ wire.Rank, payload []byte) error {
@@ -67,7 +68,7 @@ func TestMaxCostStopsTheWorkersOfARecheckAndAHigherOneResumesIt(t *testing.T) {
 		return r, err == nil
 	}
 	r, published := run(0)
-	if published || r.Reason != interruption {
+	if published || r.Reason != machine.Interruption {
 		t.Fatalf("before its recheck the job has %s: %s", r.Status, r.Reason)
 	}
 	halfAReader := report.Usage{Invocations: 1}.Cost(0).Dollars() / 2

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/net/rendezvous"
 	"lockstep/internal/proto/control"
@@ -36,7 +37,7 @@ func abandonedJob(t *testing.T) *liveJob {
 	g := newLiveJob(t)
 	c := &Coordinator{
 		Config:  Config{Settings: control.Settings{Out: g.out, Ranks: 2}, Run: "first", Coordinators: []string{"127.0.0.1:1", "127.0.0.1:2"}},
-		Address: "127.0.0.1:1", Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+		Address: "127.0.0.1:1", Plan: func(context.Context, Config, machine.Plan) (*joblog.Plan, error) { return &g.plan, nil },
 	}
 	it.Must(c.prepare(t.Context(), func(wire.Job) {}))
 	return g
@@ -69,7 +70,9 @@ func TestAJobAndItsCopyShareNoMessageAndNoObject(t *testing.T) {
 	for late, g := range jobs {
 		g.adjust = func(c *Coordinator) {
 			c.Address, c.Config.Run, c.Config.Rendezvous = g.address, g.out, []string{shared}
-			c.Plan = func(context.Context, Config, Plan) (*joblog.Plan, error) { return &joblog.Plan{Commit: true}, nil }
+			c.Plan = func(context.Context, Config, machine.Plan) (*joblog.Plan, error) {
+				return &joblog.Plan{Commit: true}, nil
+			}
 			c.Launch = func(_ context.Context, r wire.Rank, payload []byte) error {
 				if int(r) == late { // Meanwhile the only worker with that rank is the other job's.
 					time.Sleep(time.Second)
@@ -174,7 +177,7 @@ func TestOnlyTheRunningLoopOfItsOwnJobIsASignOfLifeToAStandby(t *testing.T) {
 	}
 	events.Lock()
 	defer events.Unlock()
-	for began := time.Now(); leader.call(t.Context(), log) == nil; time.Sleep(TickInterval) {
+	for began := time.Now(); leader.call(t.Context(), log) == nil; time.Sleep(machine.TickInterval) {
 		if time.Since(began) > 20*time.Second {
 			t.Fatal("it seems alive though nobody reads its events")
 		}
@@ -188,24 +191,5 @@ func TestARunEndsWithTheNextResume(t *testing.T) {
 	}
 	if hasRun(&log, "first") || !hasRun(&log, "second") {
 		t.Error("the wrong run goes on")
-	}
-}
-
-func TestNoWorkerIsAdoptedWhoseAttemptWasOpenedInAnotherLog(t *testing.T) {
-	savedBy := func(nonce string) harness {
-		s := newHarness(t, 1)
-		s.log.Leader.Nonce = nonce
-		s.finish(1)
-		s.save()
-		return s
-	}
-	start := savedBy("frozen").start(0)
-	hello := helloOf(0, first(0))
-	hello.Attempt, hello.Opener = start.Attempt, start.Opener
-	for nonce, want := range map[string]int{"frozen": 1, "restored": 0} {
-		s := savedBy(nonce).takeOver()
-		if s.Hello(1, hello, Caller{Certified: true}); s.held != want {
-			t.Errorf("the %s log's coordinator has adopted %d workers", nonce, s.held)
-		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/net/listener"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
@@ -61,7 +62,7 @@ func (s *server) revocationSignature(r control.Revocation) []byte {
 }
 
 // serve accepts connections until ctx ends.
-func (s *server) serve(ctx context.Context, l net.Listener, handle func(context.Context, Conn, *listener.Conn, *tls.Config)) error {
+func (s *server) serve(ctx context.Context, l net.Listener, handle func(context.Context, machine.Conn, *listener.Conn, *tls.Config)) error {
 	credential, err := s.authority.Issue(identity.Name{Role: identity.Coordinator, Job: s.job, Peer: s.leader})
 	if err != nil {
 		return err
@@ -83,18 +84,18 @@ func (s *server) serve(ctx context.Context, l net.Listener, handle func(context.
 	var ids atomic.Uint64
 	acceptor := listener.NewAcceptor(2*s.ranks + spareUnauthenticated)
 	return acceptor.Serve(ctx, []net.Listener{l}, func(ctx context.Context, raw *listener.Conn) {
-		handle(ctx, Conn(ids.Add(1)), raw, config)
+		handle(ctx, machine.Conn(ids.Add(1)), raw, config)
 	})
 }
 
 // handleIfRunning waits while the loop stands still, since a standby takes a handshake for a sign of life.
-func (s *server) handleIfRunning(ctx context.Context, id Conn, raw *listener.Conn, config *tls.Config) {
+func (s *server) handleIfRunning(ctx context.Context, id machine.Conn, raw *listener.Conn, config *tls.Config) {
 	if s.driver.awaitLoop(ctx) {
 		s.handle(ctx, id, raw, config)
 	}
 }
 
-func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config *tls.Config) {
+func (s *server) handle(ctx context.Context, id machine.Conn, raw *listener.Conn, config *tls.Config) {
 	conn, tcp := tls.Server(raw, config), raw.Conn.(*net.TCPConn)
 	control.ResendSteadily(tcp)
 	_ = tcp.SetDeadline(time.Now().Add(helloTimeout))
@@ -143,7 +144,7 @@ func (s *server) handle(ctx context.Context, id Conn, raw *listener.Conn, config
 var errOtherRun = errors.New("another run has taken its job")
 
 // readHello reads a Hello, and checks all that it and the handshake claim.
-func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.Hello, caller Caller, err error) {
+func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.Hello, caller machine.Caller, err error) {
 	state := conn.ConnectionState()
 	name, err := identity.NameOf(state)
 	if err != nil {
@@ -173,7 +174,7 @@ func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.He
 	if !usable || certified && (name.Job != s.job.In(s.run) || name.Peer != hello.Peer) {
 		return hello, caller, errors.New("not the certificate of this ticket")
 	}
-	return hello, Caller{Key: key, Certified: certified}, nil
+	return hello, machine.Caller{Key: key, Certified: certified}, nil
 }
 
 // certificateSubject has the parts of a worker's certificate that the machine does not know.

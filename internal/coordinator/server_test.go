@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
@@ -49,7 +50,7 @@ func (g *liveJob) startCoordinator() *liveJob {
 	c := Coordinator{
 		Config:    Config{Settings: control.Settings{Out: g.out, Ranks: 2}, Takeover: g.address != "", Job: g.job},
 		Authority: g.Authority, Events: event.NewRecorder(io.Discard, ""), Listener: listener,
-		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) {
+		Plan: func(context.Context, Config, machine.Plan) (*joblog.Plan, error) {
 			return &g.plan, nil
 		},
 		Launch: func(_ context.Context, _ wire.Rank, payload []byte) error {
@@ -243,10 +244,10 @@ func TestOnlyAWorkerWithACertificateMaySendALongHello(t *testing.T) {
 	d := it.New()
 	s := &server{job: 1, ranks: ranks, authority: d.Authority, driver: &driver{Coordinator: &Coordinator{}, calls: make(chan func(), 1)}}
 	address, _ := it.Serve(t, func(ctx context.Context, l ...net.Listener) error { return s.serve(ctx, l[0], s.handle) }, it.AnyPort)
-	hello := control.Hello{Ticket: control.Ticket{Job: s.job, Peer: firstHolder(0)}}
+	hello := control.Hello{Ticket: control.Ticket{Job: s.job, Peer: machine.FirstHolder(0)}}
 	hello.Signature = ticketSignature(d.Authority, hello.Ticket, s.run)
 	for r := range wire.Rank(ranks) {
-		revocation := control.Revocation{Rank: r, Floor: first(r), Epoch: 1}
+		revocation := control.Revocation{Rank: r, Floor: machine.FirstHolder(r).Incarnation, Epoch: 1}
 		revocation.Signature = s.revocationSignature(revocation)
 		hello.Revocations = append(hello.Revocations, revocation)
 	}
@@ -258,7 +259,7 @@ func TestOnlyAWorkerWithACertificateMaySendALongHello(t *testing.T) {
 	if _, err := stranger.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the coordinator waits for the rest of a stranger's hello")
 	}
-	_ = wire.WriteMessage(it.Dial(t, address, d.Worker(s.job, 0, first(0))), hello)
+	_ = wire.WriteMessage(it.Dial(t, address, d.Worker(s.job, 0, machine.FirstHolder(0).Incarnation)), hello)
 	it.Await(t, s.driver.calls)
 }
 

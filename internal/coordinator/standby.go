@@ -14,6 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
 	"lockstep/internal/proto/control"
@@ -254,7 +255,7 @@ func (l *leaderWatch) keep(n int) {
 func (l *leaderWatch) said(want ending) bool {
 	return slices.ContainsFunc(l.conns, func(conn net.Conn) bool {
 		var got ending
-		_ = conn.SetReadDeadline(time.Now().Add(TickInterval)) // It came seconds ago, or not at all.
+		_ = conn.SetReadDeadline(time.Now().Add(machine.TickInterval)) // It came seconds ago, or not at all.
 		return wire.ReadMessage(conn, control.MaxHello(0), &got) == nil && got == want
 	})
 }

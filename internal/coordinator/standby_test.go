@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
 	"lockstep/internal/proto/control"
@@ -40,7 +41,7 @@ func TestAStandbyTakesOverWhereItHasStoodBy(t *testing.T) {
 	g := newLiveJob(t)
 	c := &Coordinator{
 		Config: Config{Settings: control.Settings{Out: g.out, Ranks: 1}}, Address: "127.0.0.1:1", // where nobody answers
-		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+		Plan: func(context.Context, Config, machine.Plan) (*joblog.Plan, error) { return &g.plan, nil },
 	}
 	it.Must(c.prepare(t.Context(), func(wire.Job) {}))
 	copied, link := t.TempDir(), t.TempDir()+"/link"
@@ -80,7 +81,7 @@ func TestAStandbyAndATakeoverOutlastARefusedOverwrite(t *testing.T) {
 	g := newLiveJob(t)
 	c := &Coordinator{
 		Config: Config{Settings: control.Settings{Out: g.out, Ranks: 1}}, Address: "127.0.0.1:1", // where nobody answers
-		Plan: func(context.Context, Config, Plan) (*joblog.Plan, error) { return &g.plan, nil },
+		Plan: func(context.Context, Config, machine.Plan) (*joblog.Plan, error) { return &g.plan, nil },
 	}
 	job := it.Must(c.prepare(t.Context(), func(wire.Job) {})).Job
 	g.refuseAnOverwrite()
@@ -170,7 +171,7 @@ func TestAStandbyThatHasSetOutHearsOfAStopThatCannotBeLogged(t *testing.T) {
 	g.adjust = func(c *Coordinator) { c.Config, c.Address = config, g.address }
 	reports := g.startCoordinator().reports
 	stop()
-	if r := it.Await(t, reports); r != nil && r.Reason != interruption {
+	if r := it.Await(t, reports); r != nil && r.Reason != machine.Interruption {
 		t.Errorf("it has ended for another reason: %s", r.Reason)
 	}
 }
@@ -181,7 +182,7 @@ func TestAStandbyKnowsWhenTheRunBeganWhateverTheLeadersClockSays(t *testing.T) {
 		watches bool
 	}{{0, false}, {0, true}, {time.Hour, true}, {-time.Hour, true}} {
 		synctest.Test(t, func(t *testing.T) {
-			began, log := time.Now(), newHarness(t, 1).log
+			began, log := time.Now(), newHarness(t, 1, Config{}).log
 			var start runStart
 			time.Sleep(time.Minute)
 			start.see(log, true)

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"lockstep/internal/coordinator"
 	"lockstep/internal/coordinator/detector"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -17,7 +17,7 @@ import (
 type leader struct {
 	process
 	w      *world
-	m      *coordinator.Machine
+	m      *machine.Machine
 	log    joblog.History
 	origin time.Duration
 	conns  []*controlConn // by Conn, from 1
@@ -41,10 +41,10 @@ func (w *world) startCoordinator(takeover bool) {
 	}
 	config := w.config
 	config.Takeover = takeover
-	b.m = coordinator.NewMachine(config, &b.log)
+	b.m = machine.New(config.ForMachine(), &b.log)
 	w.leaders = append(w.leaders, b)
 	b.do(func() {})
-	w.every(&b.process, 2*coordinator.TickInterval, func() { b.do(b.tick) })
+	w.every(&b.process, 2*machine.TickInterval, func() { b.do(b.tick) })
 	// A coordinator is slow to notice that it has been replaced.
 	w.every(&b.process, 2*time.Second, func() { b.dead = b.log.Epoch != w.log.Epoch })
 }
@@ -105,16 +105,16 @@ func (b *leader) later(input func()) {
 	b.w.after(b.w.delay(), func() { b.run(func() { b.do(input) }) })
 }
 
-func (b *leader) perform(action coordinator.Action) {
+func (b *leader) perform(action machine.Action) {
 	w := b.w
 	switch a := action.(type) {
 	case event.Event:
 		w.record(a)
 		b.audit(a)
-	case coordinator.Send:
+	case machine.Send:
 		l := b.conns[a.To-1]
 		w.transmit(l, &l.down, &l.worker.process, func() { l.worker.handle(l, a.Message) })
-	case coordinator.Launch:
+	case machine.Launch:
 		var err error
 		if w.lostLaunches > 0 && w.now < faultsEndAt && w.rng.Float64() < w.lostLaunches {
 			w.seen[launchLost]++
@@ -122,9 +122,9 @@ func (b *leader) perform(action coordinator.Action) {
 			err = w.invoke(wire.Peer(a))
 		}
 		b.later(func() { b.m.Launched(a.Rank, err) })
-	case coordinator.CheckQuota:
+	case machine.CheckQuota:
 		b.later(func() { b.m.QuotaChecked(a.Rank, w.atQuota()) })
-	case coordinator.Plan:
+	case machine.Plan:
 		next := &joblog.Plan{Common: a.Last.State, State: a.Last.State, ReplaceSlow: true} // which is short enough
 		if a.Save != nil {
 			w.absent = a.Absent
@@ -133,21 +133,21 @@ func (b *leader) perform(action coordinator.Action) {
 			next = p.replan(a)
 		}
 		b.later(func() { b.m.Planned(next) })
-	case coordinator.Append:
+	case machine.Append:
 		w.appending++
 		w.after(w.delay(), func() { b.append(a.Entry) })
-	case coordinator.Publish:
+	case machine.Publish:
 		if int(b.log.Next()) > len(w.log.Entries)+1 || !b.log.Committed() || b.log.Saved.Round < w.rounds {
 			w.violate("promise 1: the output was published before the commit was logged")
 		}
 		w.after(w.upTo(time.Second), func() { b.run(func() { b.do(b.publish) }) })
-	case coordinator.End:
+	case machine.End:
 		excused := w.unrepeatable && strings.Contains(a.Failure.Reason, "not deterministic")
 		if b.log.Epoch == w.log.Epoch && !excused {
 			w.violate("the job failed: %s", a.Failure.Reason)
 		}
 		b.leave()
-	case coordinator.Resign:
+	case machine.Resign:
 		b.leave()
 	}
 }
@@ -205,7 +205,7 @@ func (b *leader) audit(e event.Event) {
 		if strings.HasPrefix(e.Reason, detector.CutOff) {
 			b.checkCutOff(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})
 		}
-		if strings.HasPrefix(e.Reason, coordinator.TooSlow) {
+		if strings.HasPrefix(e.Reason, machine.TooSlow) {
 			b.checkStraggler(wire.Peer{Rank: e.Rank, Incarnation: e.Incarnation})
 		}
 		b.holders[e.Rank] = 0

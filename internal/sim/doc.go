@@ -1,6 +1,6 @@
 // Package sim tests the protocol in a world that a seed decides.
 //
-// It drives the real coordinator.Machine with its failure detector, and each
+// It drives the real machine.Machine with its failure detector, and each
 // worker's real exchange.Machine and route.Table. Models of the worker's few
 // rules and of the mesh's links join them. Frames are forwarded on the grid, and
 // are lost, repeated and overtaken; connections break, writes are slow, workers

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lockstep/internal/coordinator"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/exchange"
 	"lockstep/internal/joblog"
 	"lockstep/internal/net/route"
@@ -101,7 +101,7 @@ func (p chores) deal(left []byte, absent []wire.Rank) *joblog.Plan {
 	return plan
 }
 
-func (p chores) replan(asked coordinator.Plan) *joblog.Plan {
+func (p chores) replan(asked machine.Plan) *joblog.Plan {
 	return p.deal(asked.Last.State, asked.Absent)
 }
 

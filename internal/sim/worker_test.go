@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/coordinator"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/exchange"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
@@ -86,18 +86,18 @@ func (v *worker) dial() {
 		v.conn.cut = true
 	}
 	b := pick(w, awake...)
-	l := &controlConn{id: coordinator.Conn(len(b.conns) + 1), worker: v, leader: b}
+	l := &controlConn{id: machine.Conn(len(b.conns) + 1), worker: v, leader: b}
 	b.conns, v.conn = append(b.conns, l), l
 	hello := control.Hello{Version: wire.Version, Lifetime: v.deadline - w.now, Revocations: v.revocations.List()}
 	hello.Peer, hello.Attempt, hello.FullRoster = v.ticket, v.start.Attempt, v.known != nil && !slices.Contains(v.known, 0)
 	if v.m != nil {
 		hello.Age = w.config.Lifetime - hello.Lifetime
 	}
-	caller := coordinator.Caller{Key: v.key, Certified: v.m != nil}
-	v.toCoordinator(func(m *coordinator.Machine) { m.Hello(l.id, hello, caller) })
+	caller := machine.Caller{Key: v.key, Certified: v.m != nil}
+	v.toCoordinator(func(m *machine.Machine) { m.Hello(l.id, hello, caller) })
 }
 
-func (v *worker) toCoordinator(input func(*coordinator.Machine)) {
+func (v *worker) toCoordinator(input func(*machine.Machine)) {
 	if l := v.conn; l != nil {
 		v.w.transmit(l, &l.up, &l.leader.process, func() { l.leader.do(func() { input(l.leader.m) }) })
 	}
@@ -105,7 +105,7 @@ func (v *worker) toCoordinator(input func(*coordinator.Machine)) {
 
 func (v *worker) send(up control.Up) {
 	l := v.conn
-	v.toCoordinator(func(m *coordinator.Machine) { m.Message(l.id, up) })
+	v.toCoordinator(func(m *machine.Machine) { m.Message(l.id, up) })
 }
 
 func (v *worker) sendOutcome(up control.Up) {
@@ -116,7 +116,7 @@ func (v *worker) sendOutcome(up control.Up) {
 func (v *worker) exit() {
 	if l := v.conn; !v.dead {
 		v.dead = true
-		v.toCoordinator(func(m *coordinator.Machine) { m.Closed(l.id, true) })
+		v.toCoordinator(func(m *machine.Machine) { m.Closed(l.id, true) })
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/coordinator"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/limits"
 	"lockstep/internal/net/route"
@@ -170,7 +171,7 @@ func (w *world) every(p *process, period time.Duration, do func()) {
 
 // controlConn is a worker's connection to a coordinator: in order, until it is cut.
 type controlConn struct {
-	id       coordinator.Conn
+	id       machine.Conn
 	worker   *worker
 	leader   *leader
 	cut      bool
@@ -218,7 +219,7 @@ func newWorld(seed uint64, s setup, trace func(string, ...any)) *world {
 	w.config = coordinator.Config{
 		Settings: control.Settings{Ranks: ranks, Limits: limits.Limits{Lifetime: pick(w, time.Hour, time.Hour, 20*time.Second)}},
 		Spares:   s.spares,
-		Recovery: pick(w, coordinator.Confined, coordinator.Confined, coordinator.Confined, coordinator.RedoRound),
+		Recovery: pick(w, machine.Confined, machine.Confined, machine.Confined, machine.RedoRound),
 	}
 	w.topology = route.NewTopology(ranks, ranks > maxFullMesh || pick(w, true, true, false))
 	w.registered, w.newest = make([]*worker, ranks), make([]wire.Incarnation, ranks)

@@ -5,7 +5,7 @@ that knew of it. The next coordinator adopted the replaced worker and saved its 
 
 **Cause.** Between two saves, only living workers remembered an eviction, in their [revocations](../tickets-and-revocations.md).
 
-**Fix.** A rank gets a new holder only once the log bars its earlier ones (`internal/coordinator/bar.go`). That also holds for a spare, and for a rank whose
+**Fix.** A rank gets a new holder only once the log bars its earlier ones (`internal/coordinator/machine/bar.go`). That also holds for a spare, and for a rank whose
 worker a new coordinator has never seen. The entry is written while the successor starts, and one entry bars all who were evicted while the one before was
 being written. Since the log is the fence too, a coordinator that has been superseded can no longer replace anybody.
 

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"testing"
 
-	"lockstep/internal/coordinator"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/test/promises"
 )
 
@@ -67,7 +67,7 @@ func TestAProgramThatAsksForItHasItsSlowWorkerReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, events := runProgram(t, []string{fault}, "./testdata/even", evenFlags...)
-			if evicted := evictions(events); len(evicted) != 1 || evicted[0].Rank != 2 || evicted[0].Reason != coordinator.TooSlow {
+			if evicted := evictions(events); len(evicted) != 1 || evicted[0].Rank != 2 || evicted[0].Reason != machine.TooSlow {
 				t.Errorf("evicted: %+v", evicted)
 			} else if fault != lossyLink && evicted[0].Round > foundByRound { // How much a round loses to drops is chance.
 				t.Errorf("it was replaced only in round %d", evicted[0].Round)

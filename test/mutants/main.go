@@ -25,9 +25,9 @@ type mutant struct {
 }
 
 const (
-	machines = "./internal/coordinator ./internal/exchange ./internal/sim"
-	rounds   = "internal/coordinator/rounds.go"
-	ranks    = "internal/coordinator/ranks.go"
+	machines = "./internal/coordinator/... ./internal/exchange ./internal/sim"
+	rounds   = "internal/coordinator/machine/rounds.go"
+	ranks    = "internal/coordinator/machine/ranks.go"
 	begin    = "internal/location/begin.go"
 	publish  = "internal/location/publish.go"
 	location = "./internal/location"
@@ -137,7 +137,7 @@ var mutants = []mutant{
 	{4, "answer a replaced worker's request to its successor", admit, "m.server.restart(p.Rank)", "", machines},
 	{4, "take an older round's frames", admit, "case f.Attempt.Before(m.here.attempt):", "case false:", machines},
 	{4, "take another job's frames", admit, "case f.Job != m.Job:", "case false:", machines},
-	{4, "close a rank whose worker is not barred", "internal/coordinator/absent.go", "m.ranks[r].absent && m.isBarred(r)", "m.ranks[r].absent", machines},
+	{4, "close a rank whose worker is not barred", "internal/coordinator/machine/absent.go", "m.ranks[r].absent && m.isBarred(r)", "m.ranks[r].absent", machines},
 	{4, "leave an absent rank's earlier workers unfenced", ranks, "cmp.Or(s.latest, s.floor)", "s.latest", machines},
 	{4, "let a replaced worker back in", ranks, "claim.Incarnation < s.floor ||", "", machines},
 	{4, "honour an earlier coordinator's ticket", ranks, "case !certified:", "case false:", machines},

@@ -19,6 +19,7 @@ import (
 	"lockstep/internal/build"
 	"lockstep/internal/collector"
 	"lockstep/internal/coordinator"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
 	"lockstep/internal/platform/launch"
@@ -217,7 +218,7 @@ func spareMemory(c *coordinator.Coordinator) {
 		}
 		return inputs, err
 	}
-	c.Plan = func(ctx context.Context, c coordinator.Config, asked coordinator.Plan) (*joblog.Plan, error) {
+	c.Plan = func(ctx context.Context, c coordinator.Config, asked machine.Plan) (*joblog.Plan, error) {
 		if asked.Last == nil && many {
 			defer debug.FreeOSMemory() // The footers make room for the log's first entry.
 		}
