@@ -21,15 +21,15 @@ const handler = "lockstep_start.handler"
 var start []byte
 
 const (
-	// Lambda's runtimes have glibc 2.34, and pip wants every version named that will do.
+	// Lambda's runtimes from Python 3.12 have glibc 2.34, and pip wants every version named that will do.
 	oldestGlibc, lambdaGlibc = 17, 34
 	// mostPackages leaves some of a function's 512 MB of /tmp for compiled modules.
 	mostPackages = 480e6
 )
 
-// usableVersion is from 3.11, the least that the package runs on. pip takes other forms too,
-// such as 313 and 3.13.1, which Lambda refuses only after the function's code has been replaced.
-var usableVersion = regexp.MustCompile(`^3\.(1[1-9]|[2-9][0-9])$`)
+// usableVersion is from 3.12. The runtime of 3.11 has glibc 2.26, which cannot load pyarrow's wheels.
+// pip takes other forms too, such as 313 and 3.13.1, which Lambda refuses only after the function's code has been replaced.
+var usableVersion = regexp.MustCompile(`^3\.(1[2-9]|[2-9][0-9])$`)
 
 var wheelMachines = map[Arch]string{AMD64: "x86_64", ARM64: "aarch64"}
 
