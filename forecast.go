@@ -98,7 +98,7 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 			return err
 		}
 		if earlier.Ranks == 0 {
-			s.settleMemory(ctx)
+			s.settleSize(ctx)
 			return s.chooseWorkers(ctx)
 		}
 		for s.ranks() < earlier.Ranks {
@@ -117,15 +117,20 @@ func (s *submission) settleWorkers(ctx context.Context) error {
 			return err
 		}
 	}
-	s.settleMemory(ctx)
+	s.settleSize(ctx)
 	return nil
 }
 
-// settleMemory keeps the job from planning for more memory than its workers have.
-func (s *submission) settleMemory(ctx context.Context) {
+// settleSize keeps the job from planning for more memory or a longer life than its workers have.
+// A job that names no lifetime takes theirs.
+func (s *submission) settleSize(ctx context.Context) {
 	if p, ok := s.Platform.(sizedPlatform); ok {
-		s.Memory = min(s.Memory, cmp.Or(p.WorkerMemory(ctx), s.Memory))
-		s.limits.Memory = s.Memory
+		memory, lifetime := p.WorkerSize(ctx)
+		s.Memory = min(s.Memory, cmp.Or(memory, s.Memory))
+		if lifetime > 0 && (lifetime < s.Lifetime || !s.namesLifetime) {
+			s.Lifetime = lifetime
+		}
+		s.limits.Memory, s.limits.Lifetime = s.Memory, s.Lifetime
 	}
 }
 

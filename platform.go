@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"lockstep/internal/limits"
 	"lockstep/internal/platform/launch"
@@ -29,9 +30,9 @@ type Platform interface {
 	Run(context.Context, Job, submit.Submission) (*report.Report, error)
 }
 
-// sizedPlatform is a Platform whose workers' memory is not the job's to set.
+// sizedPlatform is a Platform whose workers' memory and lifetime are not the job's to set.
 type sizedPlatform interface {
-	WorkerMemory(context.Context) int64
+	WorkerSize(context.Context) (memory int64, lifetime time.Duration)
 }
 
 // Services says how workers on other machines reach a job's coordinator, rendezvous and
@@ -84,8 +85,10 @@ func (l Lambda) Limits(j Job) Limits {
 	return resolved
 }
 
-// WorkerMemory returns the function's, or zero if the submitter may not read it.
-func (l Lambda) WorkerMemory(ctx context.Context) int64 { return l.remote().WorkerMemory(ctx) }
+// WorkerSize returns the function's memory and timeout, or zeros if the submitter may not read them.
+func (l Lambda) WorkerSize(ctx context.Context) (int64, time.Duration) {
+	return l.remote().WorkerSize(ctx)
+}
 
 // Quota is not known to a submitter that may not read it. Its job still runs, and ends soon if it does not fit.
 func (l Lambda) Quota(ctx context.Context) (int, bool) {

@@ -182,6 +182,7 @@ const randomRunIDLength = 12
 // error from action refuses the job, unless it may pass or says itself that it fails it.
 func (j Job) do(ctx context.Context, action func(*submission, context.Context) (*report.Report, error)) (Result, error) {
 	j.Program, j.Out, j.Args = j.Program.attached(), store.Absolute(j.Out), slices.Clone(j.Args)
+	j.namesLifetime = j.Lifetime != 0
 	j.Memory, j.Lifetime = cmp.Or(j.Memory, limits.DefaultMemory), min(cmp.Or(j.Lifetime, limits.DefaultLifetime), limits.LongestLifetime)
 	if j.RunID == "" {
 		j.RunID, j.randomRunID = strings.ToLower(rand.Text()[:randomRunIDLength]), true

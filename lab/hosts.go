@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"lockstep"
 	"lockstep/internal/lab"
@@ -48,8 +49,10 @@ func (h Hosts) Limits(j lockstep.Job) lockstep.Limits {
 	return resolved
 }
 
-// WorkerMemory returns the least that a host gives a worker, or zero if none says.
-func (h Hosts) WorkerMemory(ctx context.Context) int64 { return h.remote().WorkerMemory(ctx) }
+// WorkerSize returns the least memory that a host gives a worker, or zero if none says. Hosts name no lifetime.
+func (h Hosts) WorkerSize(ctx context.Context) (int64, time.Duration) {
+	return h.remote().WorkerSize(ctx)
+}
 
 // Quota is known if every host has one of its own. Otherwise they run more workers than they expect.
 func (h Hosts) Quota(ctx context.Context) (int, bool) {

@@ -46,6 +46,12 @@ Parameters:
     MinValue: 128
     MaxValue: 10240
     Description: Give jobs the same as --memory. A new account may have at most 3008.
+  TimeoutSeconds:
+    Type: Number
+    Default: 900
+    MinValue: 60
+    MaxValue: 1800
+    Description: How long a worker lives. Jobs ask the function for it. With more, workers hand over less often, and a frozen one is paid for longer.
   # For arm64, see Target.Arch in internal/platform/deploy/target.go.
   Architecture:
     Type: String
@@ -96,7 +102,7 @@ Resources:
       Architectures: [!Ref Architecture]
       Code: {S3Bucket: !Ref CodeBucket, S3Key: !Ref CodeKey}
       MemorySize: !Ref MemoryMiB
-      Timeout: 900
+      Timeout: !Ref TimeoutSeconds
       Role: !GetAtt WorkerRole.Arn
       LoggingConfig: {LogGroup: !Ref Logs}
 

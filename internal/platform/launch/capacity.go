@@ -1,12 +1,13 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
@@ -70,23 +71,25 @@ func (l *Launcher) hostsCapacity(ctx context.Context) (total int, _ error) {
 	return total, nil
 }
 
-// Memory returns the bytes that the platform gives a worker, or zero if it does not say. Of several, the smallest counts.
-func (l *Launcher) Memory(ctx context.Context) int64 {
+// Size returns the bytes that the platform gives a worker, and how long it lets one live. Each is zero if it does not say.
+// Of several functions or hosts, the least counts.
+func (l *Launcher) Size(ctx context.Context) (memory int64, lifetime time.Duration) {
 	ctx, cancel := l.waitForHosts(ctx, callTimeout)
 	defer cancel()
-	ask := func(name string, options ...func(*lambda.Options)) int64 {
-		function, err := question(ctx, l, l.client.GetFunctionConfiguration, &lambda.GetFunctionConfigurationInput{FunctionName: &name}, options...)
-		if err != nil {
-			return 0
+	ask := func(name string, options ...func(*lambda.Options)) *lambda.GetFunctionConfigurationOutput {
+		function, _ := question(ctx, l, l.client.GetFunctionConfiguration, &lambda.GetFunctionConfigurationInput{FunctionName: &name}, options...)
+		return function
+	}
+	for _, function := range askAll(l, ask) {
+		if function != nil {
+			memory = leastKnown(memory, int64(aws.ToInt32(function.MemorySize))<<20)
+			lifetime = leastKnown(lifetime, time.Duration(aws.ToInt32(function.Timeout))*time.Second)
 		}
-		return int64(aws.ToInt32(function.MemorySize)) << 20
 	}
-	sizes := slices.DeleteFunc(askAll(l, ask), func(size int64) bool { return size == 0 })
-	if len(sizes) == 0 {
-		return 0
-	}
-	return slices.Min(sizes)
+	return memory, lifetime
 }
+
+func leastKnown[T ~int64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // HostsQuota returns the sum of the lab hosts' quotas, or zero unless all have one and say so.
 func (l *Launcher) HostsQuota(ctx context.Context) (total int) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/wire"
@@ -44,7 +45,7 @@ func TestSeveralFunctionsShareTheWorkersAndEachHasItsOwnLimits(t *testing.T) {
 		case call == "concurrency":
 			io.WriteString(w, map[string]string{"a": `{"ReservedConcurrentExecutions": 1200}`, "b": `{}`, "c": `{}`}[function])
 		case call == "configuration":
-			io.WriteString(w, map[bool]string{true: `{"MemorySize": 1024, "CodeSha256": "old"}`, false: `{"MemorySize": 2048, "CodeSha256": "new"}`}[function == "b"])
+			io.WriteString(w, map[bool]string{true: `{"MemorySize": 1024, "Timeout": 1800, "CodeSha256": "old"}`, false: `{"MemorySize": 2048, "Timeout": 1200, "CodeSha256": "new"}`}[function == "b"])
 		case call != "invocations":
 			io.WriteString(w, `{"AccountLimit": {"UnreservedConcurrentExecutions": 2200}}`)
 		case r.Header.Get("X-Amz-Invocation-Type") == "Event":
@@ -69,8 +70,9 @@ func TestSeveralFunctionsShareTheWorkersAndEachHasItsOwnLimits(t *testing.T) {
 	if !maps.Equal(started, map[string]int{"a": 10, "b": 10, "c": 10}) {
 		t.Errorf("it started %v", started)
 	}
-	if workers, err := launcher.Capacity(t.Context()); workers != 3300 || launcher.Memory(t.Context()) != 1<<30 {
-		t.Errorf("there is room for %d workers of %d bytes: %v", workers, launcher.Memory(t.Context()), err)
+	memory, lifetime := launcher.Size(t.Context())
+	if workers, err := launcher.Capacity(t.Context()); workers != 3300 || memory != 1<<30 || lifetime != 20*time.Minute {
+		t.Errorf("there is room for %d workers of %d bytes that live %v: %v", workers, memory, lifetime, err)
 	}
 	if code, err := launcher.Libraries(t.Context(), nil); code != "new old" {
 		t.Errorf("their code is %q: %v", code, err)

@@ -42,7 +42,7 @@ func everyCall(t *testing.T, launcher func(*testing.T) *launch.Launcher) {
 	if workers, err := launcher(t).Capacity(t.Context()); workers != 40 {
 		t.Errorf("there is room for %d: %v", workers, err)
 	}
-	if bytes := launcher(t).Memory(t.Context()); bytes != 1<<30 {
+	if bytes, _ := launcher(t).Size(t.Context()); bytes != 1<<30 {
 		t.Errorf("a worker has %d bytes", bytes)
 	}
 	if code, err := launcher(t).Libraries(t.Context(), nil); code != "code" {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/identity"
@@ -79,13 +80,13 @@ func (r Remote) Capacity(ctx context.Context, known int) (int, error) {
 	return capacity, nil
 }
 
-// WorkerMemory returns the bytes that the platform gives a worker, or zero if it does not say.
-func (r Remote) WorkerMemory(ctx context.Context) int64 {
+// WorkerSize returns the bytes and the lifetime that the platform gives a worker. Each is zero if it does not say.
+func (r Remote) WorkerSize(ctx context.Context) (int64, time.Duration) {
 	launcher, err := r.launcher(ctx)
 	if err != nil {
-		return 0 // The coordinator will say what is wrong.
+		return 0, 0 // The coordinator will say what is wrong.
 	}
-	return launcher.Memory(ctx)
+	return launcher.Size(ctx)
 }
 
 // HostsQuota returns the sum of the lab hosts' quotas, or zero unless all have one and say so.
