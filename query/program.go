@@ -24,6 +24,7 @@ var Program = lockstep.Program{
 	Forecast: prepare.Forecast,
 	Step:     run.Step,
 
+	Spellings:         prepare.Spellings,
 	Elastic:           true,
 	OnlyPlanReadsArgs: true,
 }

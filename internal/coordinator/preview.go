@@ -34,7 +34,15 @@ func EarlierClaim(ctx context.Context, c Config, inputs Lister, same location.Sp
 	}
 	sub := c.submission(ctx, inputs)
 	sub.Spellings = same
-	return location.EarlierClaim(ctx, out, sub)
+	claim, err := location.EarlierClaim(ctx, out, sub)
+	if claim.Job != 0 && c.Overwrite {
+		c.Ranks, c.Args = claim.Ranks, claim.Spelling(c.Program, c.Args, same)
+		// After an error the job keeps its ranks, and its coordinator looks again.
+		if found, _ := location.Submit(ctx, out, c.submission(ctx, inputs)); found != nil && found.Job != claim.Job {
+			return location.Claim{}, nil
+		}
+	}
+	return claim, err
 }
 
 // open returns the output location, unless the job cannot be run at all.

@@ -229,7 +229,7 @@ func (c *contents) lastClaimant(ctx context.Context, owner *Owner) (wire.Job, er
 }
 
 // EarlierClaim returns the claim of the job in s, if the submission with that job's ranks is the
-// same command and would not overwrite it. Otherwise it returns the zero Claim. It writes nothing.
+// same command. Otherwise it returns the zero Claim. It writes nothing.
 //
 // It fails only if s cannot be read: with other ranks, the submission would be refused by its own job, or replace it.
 func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, error) {
@@ -243,14 +243,8 @@ func EarlierClaim(ctx context.Context, s store.Store, sub Submission) (Claim, er
 		}
 		return Claim{}, nil
 	}
-	if sub = sub.spelledAs(o.Claim); !sub.isCommandOf(o.Claim) {
+	if !sub.spelledAs(o.Claim).isCommandOf(o.Claim) {
 		return Claim{}, nil
-	}
-	if sub.Overwrite {
-		// After an error the job keeps its ranks, and its coordinator looks again.
-		if found, _ := Submit(ctx, s, sub); found != nil && found.Job != o.Job {
-			return Claim{}, nil
-		}
 	}
 	return o.Claim, nil
 }

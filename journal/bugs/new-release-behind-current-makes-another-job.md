@@ -8,7 +8,7 @@ A command that runs in `/app/current` with a relative input is refused as anothe
 
 **Cause.** [An earlier fix](same-command-behind-a-linked-directory-is-another-job.md) begins every relative path at the kernel's name for the working directory. `releases/2/data` is neither the user's spelling nor the files' own.
 
-**Not fixed.** A first fix began a path at `PWD` if a link led it out of the directory. It was undone, since [some programs then never ran](python-input-behind-links-never-runs.md). These rules were built and run:
+**Tries that failed.** A first fix began a path at `PWD` if a link led it out of the directory. It was undone, since [some programs then never ran](python-input-behind-links-never-runs.md). These rules were built and run:
 
 | A relative path begins at | A shell, then a scheduler | A deployment | [A deployment, with a glob over links](glob-over-links-is-another-job-after-a-deployment.md) | A Python program's linked input |
 |---|---|---|---|---|
@@ -24,6 +24,11 @@ The kernel's name was kept because the command, Go programs, a Python program's 
 - Following the path's links changes what a table is: a glob takes columns from `name=value` folders, and a link may lead elsewhere on each node. A wildcard has no one target.
 - Taking `PWD` if the directory has any link that leads out lets an unrelated new link rename every job.
 - A command could take on the logged arguments if their paths lead to the same files as its own. That fails once the old release is pruned, and cannot serve a program, whose arguments are opaque.
-- A job could record the `PWD` that it began with, and a later command in that directory could take it on. That should serve every column, and is the next thing to try. It changes the claim's format, and the location must be read before the arguments are made. Go programs and the Python package make theirs first.
+- A job could record the `PWD` that it began with, and a later command in that directory could take it on. That should serve every column. But it changes the claim's format, and the location must be read before the arguments are made. Go programs and the Python package make theirs first.
 
-**Test.** `test/known/testdata/new-release-behind-current-makes-another-job.py` is expected to fail.
+**Fix, for joins and queries.** The third option, with no new name for any path. A claim has only a hash of the arguments, so the command tries each directory beside its own whose links lead to the same places, and takes on the spelling that has that hash.
+It looks only if its own spelling does not match, and only if its tables are reached through links. With `--overwrite`, the inputs must be listed under that spelling too, or the job would be replaced.
+
+**Open.** It fails once the old release is pruned, and for [a glob over links](glob-over-links-is-another-job-after-a-deployment.md). A program in a new release is another job, since its own path is a part of it. All three are refusals, and absolute paths avoid them.
+
+**Test.** `TestAJobOnLinkedTablesStaysTheSameAfterADeployment`.
