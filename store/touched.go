@@ -22,23 +22,23 @@ import (
 // Marks are what is left when objects are replaced and then put back, which their
 // Versions need not show. They are for readers that cannot pin a Version.
 type Marks struct {
-	// Times is a hash of the times of which any change counts: when each object in a bucket was written, when
-	// each symbolic link on the way to a file was put in place, and when each directory that is listed whole last changed.
+	// Times is a hash of the times of which any change counts: when each object in a bucket was written, and when
+	// each symbolic link on the way to a file was put in place.
 	Times uint64
-	// Ways has the other directories on the way to a file, by inode. They may gain and lose entries, but not move.
+	// Ways has the directories on the way to a file, by inode. They may gain and lose entries, but not move.
 	Ways map[string]Way
-	// Searched has the directories in which a glob was matched, by inode. Files that it does not match may come and go there.
+	// Searched has the directories that are listed whole, or in which a glob was matched, by inode. Temporary files may come and go there.
 	Searched map[string]Searched
 }
 
-// Searched is a directory in which a glob was matched.
+// Searched is a directory that is listed whole, or in which a glob was matched.
 type Searched struct {
 	Modified int64
-	// Entries is a hash of the names in it.
+	// Entries is a hash of the names in it. It is zero if the directory is listed whole, where no new name explains a change.
 	Entries uint64
 }
 
-// StirredSince reports whether a directory that a glob searches has been modified, and
+// StirredSince reports whether a searched directory has been modified, and
 // whether one has the same names all the same. A file has then come and gone, and no trace is left of its name.
 func (m Marks) StirredSince(earlier Marks) (modified, unexplained bool) {
 	for inode, now := range m.Searched {
@@ -181,8 +181,7 @@ func (m marker) markAll(ctx context.Context, d directory, root, glob, prefix str
 		switch name := strings.TrimSuffix(key, "/"); {
 		case !info.IsDir() || isWorking(name):
 		case MatchesGlob(glob, name):
-			m.seen[inodeOf(info)] = true
-			m.addTime(key, ChangeTime(info))
+			m.Searched[inodeOf(info)] = Searched{Modified: ChangeTime(info)}
 		case isSearched(glob, name):
 			m.markSearched(d.URL(name), info)
 		}

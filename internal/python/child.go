@@ -32,12 +32,10 @@ const sweepTimeout = 5 * time.Second
 
 // child is the Python process that forks the steps (_parent.py). It and they end with the worker, and it ends as a step that dies does.
 type child struct {
-	// directory is where it runs, if not in the worker's own. It is set before the start.
-	directory string
-	args      Args
-	process   *os.Process
-	in        *bufio.Reader
-	out       *bufio.Writer
+	args    Args
+	process *os.Process
+	in      *bufio.Reader
+	out     *bufio.Writer
 	// life ends, with the reason, when the process has.
 	life context.Context
 	// kill ends it. reap does so when it has hung up, and so may be dead and have left orphans.
@@ -47,7 +45,7 @@ type child struct {
 	libraries library.Reader
 }
 
-func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration) error {
+func (c *child) start(stores *store.Client, args Args, told orders, hangTimeout time.Duration) error {
 	// Starting takes nine descriptors for a moment. The largest full mesh does not leave those beside the store's.
 	stores.CloseIdleConnections()
 	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
@@ -68,12 +66,17 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 	}
 	defer theirLifeline.Close()
 
+	directory, removeDirectory, err := stepsDirectory(told)
+	if err != nil {
+		return errors.Join(err, ours.Close(), lifeline.Close())
+	}
 	ctx, kill := context.WithCancel(context.Background())
 	cmd := command(ctx, args.Source)
 	var killed atomic.Bool // by this worker, which then kills its descendants too
-	cmd.Dir, cmd.ExtraFiles = c.directory, []*os.File{theirs, theirLifeline}
+	cmd.Dir, cmd.ExtraFiles = directory, []*os.File{theirs, theirLifeline}
 	if err := cmd.Start(); err != nil {
 		kill()
+		removeDirectory()
 		return errors.Join(fmt.Errorf("cannot start Python, which %s may name: %w", library.Variable, err), ours.Close(), lifeline.Close())
 	}
 	life, ended := context.WithCancelCause(context.Background())
@@ -84,10 +87,11 @@ func (c *child) start(stores *store.Client, args Args, hangTimeout time.Duration
 		if !cmd.ProcessState.Exited() && !killed.Load() {
 			killMarked()
 		}
+		removeDirectory()
 		ended(fmt.Errorf("its Python process ended in the step (%v)", cmd.ProcessState))
 	}()
 	conn := watchedConn{ours, cmd.Process.Pid, hangTimeout}
-	*c = child{directory: c.directory, args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life}
+	*c = child{args: args, process: cmd.Process, in: bufio.NewReader(conn), out: bufio.NewWriter(conn), life: life}
 	c.kill, c.reap = func() { killed.CompareAndSwap(false, ctx.Err() == nil); kill() }, kill
 	return nil
 }

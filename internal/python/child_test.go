@@ -68,7 +68,7 @@ func TestTheStoresIdleConnectionsMakeRoomForStartingPython(t *testing.T) {
 	}
 	err = bucket.Put(ctx, "before")
 	before, c := lastClient.Load(), new(child)
-	if err := errors.Join(err, c.start(stores, Args{Source: Source{Modules: map[string]Module{}}}, 0), bucket.Put(ctx, "after")); err != nil {
+	if err := errors.Join(err, c.start(stores, Args{Source: Source{Modules: map[string]Module{}}}, orders{}, 0), bucket.Put(ctx, "after")); err != nil {
 		t.Fatal(err)
 	}
 	if _ = c.Close(); lastClient.Load() == before {

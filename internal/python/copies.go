@@ -125,7 +125,7 @@ func (own *ownInputs) look(ctx context.Context, directory string, wanted []local
 // listLocal returns the files of a localInput. What cannot be listed is missing.
 func listLocal(ctx context.Context, directory string, urls packedURLs) (files []store.Object, marks store.Marks) {
 	for _, url := range urls.unpack() {
-		objects, marked, _ := store.ListMarkedFrom(ctx, directory, url)
+		objects, marked, _ := listDeclared(ctx, directory, url)
 		files = append(files, objects...)
 		marks.Add(marked)
 	}

@@ -130,7 +130,7 @@ type watch struct {
 	// Local are the inputs that each worker must have, and Copies what is known to be as good.
 	Local  []localInput
 	Copies []inputCopy
-	// Busy says that a glob's directories have been modified before every look since a round was last begun again.
+	// Busy says that the inputs' directories have been modified before every look since a round was last begun again.
 	Busy bool
 	// Listed is a hash of the inputs' names and versions when the job began. Marks are from before the round.
 	Listed string
@@ -150,7 +150,7 @@ func (w *watch) look(ctx context.Context, args Args, thorough bool) (touched boo
 	if store.Hash(lockstep.Encode(found.files)) != w.Listed {
 		return false, changed("the files of " + strings.Join(args.Inputs, " or "))
 	}
-	// What comes and goes time after time is taken for a temporary file that no glob matches. Or no round would ever be saved beside one.
+	// What comes and goes time after time is taken for a temporary file. Or no round would ever be saved beside one.
 	modified, unexplained := found.marks.StirredSince(w.Marks)
 	touched = found.marks.TouchedSince(w.Marks) || unexplained && !w.Busy
 	w.Marks, w.Busy = found.marks, modified && (w.Busy || thorough) // Only a round that begins again follows a thorough look.
@@ -185,7 +185,7 @@ func listInputs(ctx context.Context, directory string, declared []string) (l inp
 	listings.SetLimit(listedAtOnce)
 	for i, url := range urls {
 		listings.Go(func() (err error) {
-			if found[i], marked[i], err = store.ListMarkedFrom(ctx, directory, url); err == nil && len(found[i]) == 0 {
+			if found[i], marked[i], err = listDeclared(ctx, directory, url); err == nil && len(found[i]) == 0 {
 				err = lockstep.Refuse(fmt.Errorf("the program names %q as an input, which has no files", url))
 			}
 			return err
@@ -211,6 +211,20 @@ func listInputs(ctx context.Context, directory string, declared []string) (l inp
 		}
 	}
 	return l, nil
+}
+
+// listDeclared lists one URL. It leaves out the files that SQLite leaves beside a database which it has only read: they hold no data.
+func listDeclared(ctx context.Context, directory, url string) ([]store.Object, store.Marks, error) {
+	files, marks, err := store.ListMarkedFrom(ctx, directory, url)
+	names := map[string]bool{}
+	for _, f := range files {
+		names[f.Key] = true
+	}
+	return slices.DeleteFunc(files, func(f store.Object) bool {
+		index, isIndex := strings.CutSuffix(f.Key, "-shm")
+		log, isLog := strings.CutSuffix(f.Key, "-wal")
+		return isIndex && names[index] && names[index+"-wal"] || isLog && names[log] && f.Size == 0
+	}), marks, err
 }
 
 // withListed replaces each @FILE by that file and the URLs in it. inputOf has each URL's place in declared, with its bits inverted for such a file.

@@ -27,3 +27,10 @@ What is left has no trace that tells it from harmless work. S3 lists neither an 
 after it was put back looks like any busy directory, such as `/tmp`. `inotify` would see these on one machine, but not on NFS or across a takeover. The tests are in python/tests/test_identity.py.
 
 **Why a `chmod` must cost a round.** We compared a directory's inode, size, links and times, and the time of the one above, after a `chmod` and after a file came and went and the directory's time was put back, as a restore does. In both, only the change time differed. So sparing the first would commit what a step has read in the second.
+
+**One rule for directories and globs.** A step that only read a SQLite database in a declared directory failed its job, since SQLite makes two files beside it. A whole directory now has [the rule of a glob's](file-that-came-and-went-is-counted.md):
+a change gets the round run again, and one that recurs in that attempt is taken for a temporary file, until a round passes without one. A move of the directory still counts every time.
+The price is that a stray file is missed if the directory was also changed in the attempt before, which is [a stated limit](../../docs/programs.md#what-a-program-must-see-to-itself). A worker with its own copy of the directory does not notice one either.
+We weighed excusing only the directories in which Python's audit events show a step's own files. That is exact for `sqlite3`, but blind to commands and to C, and is one more thing to watch.
+A read-only connection cannot remove its `-shm` and its empty `-wal`, so those are no input. A `-wal` with rows in it is.
+The tests are `test_steps_may_read_a_database_of_sqlite_in_a_declared_directory` and `test_a_job_fails_if_its_input_is_swapped_and_put_back_in_every_attempt`.

@@ -4,7 +4,7 @@
 
 **Cause.** The value went to pip and to Lambda as it was given.
 
-**Fix.** Before anything is installed or replaced, it must have the form `3.13`, and be at least 3.11, which the package needs. The help still asks for 3.12, but 3.11 runs under Lambda's emulator, so it is not refused.
+**Fix.** Before anything is installed or replaced, it must have the form `3.13`, and be at least 3.12. We first let 3.11 pass, since it ran under Lambda's emulator. But that ran on our own glibc, and Lambda's runtime for 3.11 has 2.26, where pyarrow's wheels need 2.28.
 
 **Test.** `TestOnlyAVersionOfPythonThatCanRunAProgramIsPacked` in `internal/platform/deploy`.
 

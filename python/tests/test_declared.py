@@ -1,6 +1,8 @@
 """What lies in or about a declared input, and is no part of what steps read."""
 
+import contextlib
 import os
+import sqlite3
 import subprocess
 
 import pyarrow as pa
@@ -51,13 +53,57 @@ def test_only_a_hidden_folder_may_be_barred(folder, status):
     assert unprivileged_status() == status
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="a step that opened the path itself would find nothing")
-def test_gap_a_node_needs_no_directory_that_an_input_only_leads_out_of(monkeypatch):
-    put_reader("../../t")
-    os.renames("home", "local/run/home")
-    launcher = f"""cd /; unshare -rm sh -c 'mount -t tmpfs none {os.path.abspath("local")} && exec "$@"' -"""
-    monkeypatch.chdir("local/run")
-    lockstep.run("home/program.py", out=os.path.abspath("../../out"), workers=1, launcher=launcher, advertise="127.0.0.1")
+def run_on_a_node_without(hidden, directory, monkeypatch):
+    """The command runs in a directory at or below `hidden`, which is empty on the node."""
+    os.renames("home", f"{directory}/home")
+    launcher = f"""cd /; unshare -rm sh -c 'mount -t tmpfs none {os.path.abspath(hidden)} && exec "$@"' -"""
+    out = os.path.abspath("out")
+    monkeypatch.chdir(directory)
+    result = lockstep.run("home/program.py", out=out, workers=1, launcher=launcher, advertise="127.0.0.1")
+    return result.dataset().to_table()["v"].to_pylist()
+
+
+@pytest.mark.parametrize("url", ["../../t", "./../../t*/*.parquet"])
+@pytest.mark.parametrize("rows", ["r.read(URL)", "pq.read_table(*glob.glob(URL))"])
+def test_a_node_needs_no_directory_that_an_input_only_leads_out_of(monkeypatch, url, rows):
+    put_reader(url)
+    head = f"# lockstep-input: {url}\nimport glob, pyarrow.parquet as pq\nURL = {url!r}"
+    put("home/program.py", f"{head}\ndef step(r): r.write({rows})")
+    assert run_on_a_node_without("local", "local/run", monkeypatch) == [7]
+
+
+@pytest.mark.parametrize(("url", "reason"), [("../t", "does not have the same files"), ("home/../../../t", "a node lacks")])
+def test_a_node_that_cannot_reach_a_relative_input_fails_the_job(monkeypatch, url, reason):
+    put("home/program.py", f"# lockstep-input: {url}\nimport glob\ndef step(r): r.write(dict(v=[len(glob.glob('{url}/*'))]))")
+    put("t/a")
+    put("local/t/a")
+    with pytest.raises(lockstep.Failed, match=reason):
+        run_on_a_node_without("local", "local/run", monkeypatch)
+
+
+@pytest.mark.parametrize(("mode", "close"), [("rw", "db.close()"), ("ro", "")])
+def test_steps_may_read_a_database_of_sqlite_in_a_declared_directory(mode, close):
+    os.mkdir("ref")
+    with contextlib.closing(sqlite3.connect("ref/genes.db")) as db:
+        db.executescript("PRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 7")
+    program = f"""
+# lockstep-input: ref
+import sqlite3
+def step(r):
+    db = sqlite3.connect("file:ref/genes.db?mode={mode}", uri=True)
+    r.write(dict(v=db.execute("SELECT * FROM t").fetchone()))
+    {close}
+    return r.number < 3
+"""
+    put("home/program.py", program)
+    result = run()
+    assert result.dataset().to_table()["v"].to_pylist() == [7] * 3
+    assert result.report["rounds_redone"] <= 1
+    assert run().report["already_finished"]
+    with contextlib.closing(sqlite3.connect("ref/genes.db")) as db:
+        db.executescript("INSERT INTO t VALUES (8)")  # The row is only in the log until the connection is closed.
+        with pytest.raises(lockstep.Refused, match="genes.db-wal"):
+            run()
 
 
 def test_a_hidden_folder_that_can_be_entered_must_be_listed():

@@ -227,8 +227,8 @@ def step(r):
     assert answer() == ["good"]
 
 
-def test_a_job_fails_if_its_input_gains_and_loses_a_file_in_every_attempt():
-    put("home/program.py", "# lockstep-input: in\nimport os\ndef step(r): os.system('touch in/lock; rm in/lock')")
+def test_a_job_fails_if_its_input_is_swapped_and_put_back_in_every_attempt():
+    put("home/program.py", "# lockstep-input: in\nimport os\ndef step(r): os.system('sleep 0.02; mv in kept; mv kept in')")
     put("in/v")
     with pytest.raises(lockstep.Failed, match="leave the inputs alone"):
         run()
@@ -251,9 +251,10 @@ def test_files_that_a_glob_does_not_match_may_come_and_go():
     assert pathlib.Path("in/attempts").read_text() == "x"
 
 
-def test_a_step_may_keep_a_temporary_file_where_a_glob_does_not_match_it():
+@pytest.mark.parametrize("url", ["in/*.txt", "in"])
+def test_a_temporary_file_of_every_step_costs_its_job_one_round(url):
     step = "def step(r):\n  os.system('touch in/lock; rm in/lock')\n  return r.number < 4"
-    put("home/program.py", f"# lockstep-input: in/*.txt\nimport os\n{step}")
+    put("home/program.py", f"# lockstep-input: {url}\nimport os\n{step}")
     put("in/a.txt")
     assert run().report["rounds_redone"] <= 1
 

@@ -707,8 +707,7 @@ def test_a_round_is_run_again_if_the_directory_of_a_linked_file_was_swapped_and_
     assert run(program, args=os.getcwd(), workers=1).dataset().to_table()["v"].to_pylist() == ["right"]
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="it looks like a swap")
-def test_gap_a_step_may_set_the_mode_of_its_input_s_directory(run):
+def test_a_step_may_set_the_mode_of_its_input_s_directory(run):
     program = """
         # lockstep-input: {args}/table
         def step(r): time.sleep(0.05), (HERE / "table").chmod(0o755)

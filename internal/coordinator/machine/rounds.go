@@ -259,7 +259,7 @@ func (m *Machine) NotPlanned(f *control.Failure) {
 	}
 	m.saving = nil
 	if m.touched++; m.touched >= maxTouched {
-		m.fail(fmt.Sprintf("in %d attempts at round %d, %s: leave the inputs alone, keep temporary files out of their directories, and run the same command again", m.touched, m.log.Attempt.Round, f.Reason))
+		m.fail(fmt.Sprintf("in %d attempts at round %d, %s: leave the inputs alone, and run the same command again", m.touched, m.log.Attempt.Round, f.Reason))
 		return
 	}
 	m.replan(m.log.Plan, f.Reason)
