@@ -26,7 +26,7 @@ const (
 // allowedGrowth is under a tenth, so that a tenth is noticed.
 const allowedGrowth = 0.07
 
-// sentRequests are the counts of a report, or of one of its ranks.
+// sentRequests are the counts of a rank in a report.
 type sentRequests struct {
 	Reads   float64 `json:"store_reads"`
 	Writes  float64 `json:"store_writes"`
@@ -52,13 +52,10 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 	// The plan and the recheck are the main job's, and nothing is left to depend on this machine's size.
 	command.Succeed(t, append(s3server.Env(proxy.Endpoint), "GOMAXPROCS=2"),
 		j.args("join", "--workers", "4", "--memory", "1GiB", "--link-rate", "625mbit", "--plan", "lookup", "--codec", "snappy", "--recheck", "never", "--report", path)...)
-	seen := withoutPolls(proxy.Records())
+	seen := countCalls(proxy.Records())
 	command.Succeed(t, j.env(), j.args("verify")...)
 
-	var r struct {
-		sentRequests
-		Ranks []sentRequests
-	}
+	var r struct{ Ranks []sentRequests }
 	data, err := os.ReadFile(path)
 	must(t, err)
 	must(t, json.Unmarshal(data, &r))
@@ -72,7 +69,7 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 	}{
 		{"busiestWorkerRequests", busiest, busiestWorkerRequests},
 		{"meanWorkerRequests", workers / float64(len(r.Ranks)), meanWorkerRequests},
-		{"coordinatorRequests", seen - r.Retries - workers, coordinatorRequests},
+		{"coordinatorRequests", seen - workers, coordinatorRequests},
 		{"outputBytes", parquetBytes(t, j.out), outputBytes},
 	} {
 		t.Logf("%s = %.10g", figure.name, figure.got)
@@ -82,17 +79,29 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 	}
 }
 
-// withoutPolls counts requests. A coordinator looks for a rival's claim and log entry every so often,
-// so the number of those goes by the clock. Each of their keys counts once.
-func withoutPolls(records []s3proxy.Record) (count float64) {
-	polled := map[string]bool{}
+// countCalls counts the requests whose number does not go by the clock. It leaves out:
+//   - repeats, which are hedges or retries;
+//   - one more look at an object for each repeated completion, since a hedge may be answered before its twin has made the object;
+//   - all but the first poll of each key at which a coordinator looks for a rival's claim or log entry.
+func countCalls(records []s3proxy.Record) (count float64) {
+	polled, looked, repeatedCompletions := map[string]bool{}, map[string]bool{}, map[string]int{}
+	for _, r := range records {
+		if r.Op == "complete" && r.IsRepeat() {
+			repeatedCompletions[r.Key]++
+		}
+	}
 	for _, r := range records {
 		isPoll := (r.Op == "get" || r.Op == "list") && strings.Contains(r.Key, "/claims/") ||
 			r.Op == "get" && strings.Contains(r.Key, "/log/") && r.Status == http.StatusNotFound
-		if !isPoll || !polled[r.Key] {
+		switch {
+		case r.IsRepeat(), isPoll && polled[r.Key]:
+		case r.Op == "head" && looked[r.Key] && repeatedCompletions[r.Key] > 0:
+			repeatedCompletions[r.Key]--
+		default:
 			count++
+			polled[r.Key] = polled[r.Key] || isPoll
+			looked[r.Key] = looked[r.Key] || r.Op == "head"
 		}
-		polled[r.Key] = polled[r.Key] || isPoll
 	}
 	return count
 }
