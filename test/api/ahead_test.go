@@ -5,7 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,14 +21,42 @@ import (
 	"lockstep/store"
 )
 
+// serveFiles is scantest.Serve, and gives each request's path once its client has taken the answer and hung up.
+// A plan that ended sooner would have a worker give up a download that is overdue.
+func serveFiles(t *testing.T) <-chan string {
+	scantest.Serve(t, func(string, *http.Request) {})
+	files, err := url.Parse(os.Getenv("AWS_ENDPOINT_URL"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	answered := make(chan string, 100)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		recorder := httptest.NewRecorder()
+		httputil.NewSingleHostReverseProxy(files).ServeHTTP(recorder, r)
+		conn, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		answer := recorder.Result()
+		answer.Close = true
+		if answer.Write(conn) == nil && r.Context().Err() == nil {
+			io.Copy(io.Discard, conn)
+			answered <- r.URL.Path
+		}
+	}))
+	t.Cleanup(front.Close)
+	t.Setenv("AWS_ENDPOINT_URL", front.URL)
+	return answered
+}
+
 func TestWorkersDownloadWhileTheJobIsPlannedAndKeepTheirTickets(t *testing.T) {
 	const ranks = 4
 	path, content := filepath.Join(t.TempDir(), "input"), []byte("some rows")
 	if err := os.WriteFile(path, content, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	asked := make(chan string, 100)
-	scantest.Serve(t, func(path string, _ *http.Request) { asked <- path })
+	answered := serveFiles(t)
 	input := store.Object{Key: scantest.Bucket + path, Size: int64(len(content)), Version: "1"}
 	gone := store.Object{Key: input.Key + "-gone", Size: 1, Version: "1"}
 	program := lockstep.Program{Name: "ahead", Inputs: lockstep.NoInputs}
@@ -32,7 +64,7 @@ func TestWorkersDownloadWhileTheJobIsPlannedAndKeepTheirTickets(t *testing.T) {
 	program.Plan = func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 		for seen := map[string]bool{}; saved.Round == 0 && len(seen) < 2; {
 			select {
-			case path := <-asked:
+			case path := <-answered:
 				seen[path] = true
 			case <-time.After(20 * time.Second):
 				return nil, errors.New("nothing is downloaded before the plan")
