@@ -127,18 +127,18 @@ func (m *Machine) goOnWithoutAbsent() {
 
 // closeAbsent saves the round if it waits only for ranks that it can do without.
 func (m *Machine) closeAbsent() {
-	if m.phase != running || !m.gathered || m.finished < m.needed() {
+	if m.phase != running || !m.gathered || m.attempt.finished < m.needed() {
 		return
 	}
 	for r := range wire.Rank(len(m.ranks)) {
 		s := &m.ranks[r]
-		if m.checkpoints[r] == nil && (!m.canDoWithout(r) || !s.throttled && m.now-s.wantedAt < successorGrace) {
+		if m.attempt.checkpoints[r] == nil && (!m.canDoWithout(r) || !s.throttled && m.now-s.wantedAt < successorGrace) {
 			return
 		}
 	}
 	for r := range wire.Rank(len(m.ranks)) {
-		if m.checkpoints[r] == nil {
-			m.checkpoints[r] = &joblog.Checkpoint{Closed: true, Incarnation: m.log.Floor(r), At: m.now}
+		if m.attempt.checkpoints[r] == nil {
+			m.attempt.checkpoints[r] = &joblog.Checkpoint{Closed: true, Incarnation: m.log.Floor(r), At: m.now}
 			m.record(event.Event{Kind: event.Closed, Rank: r, Incarnation: m.log.Floor(r)})
 		}
 	}
@@ -153,7 +153,7 @@ func (m *Machine) holdsUpAlone() (silent []wire.Rank) {
 	done := 0
 	for r := range wire.Rank(len(m.ranks)) {
 		switch s := &m.ranks[r]; {
-		case m.checkpoints[r] == nil && s.silent:
+		case m.attempt.checkpoints[r] == nil && s.silent:
 			silent = append(silent, r)
 		case m.isDone(r):
 			done++
@@ -173,14 +173,14 @@ func (m *Machine) absentRanks() []wire.Rank {
 	for r := range wire.Rank(len(m.ranks)) {
 		if m.ranks[r].isMissing() {
 			missing = append(missing, r)
-			if c := m.checkpoints[r]; c == nil || c.Closed {
+			if c := m.attempt.checkpoints[r]; c == nil || c.Closed {
 				unfinished = append(unfinished, r)
 			}
 		}
 	}
 	// If most of those that finished have died since, their successors will be quicker than the few that are left.
 	for _, absent := range [][]wire.Rank{missing, unfinished} {
-		if left := len(m.ranks) - len(absent); left >= m.needed() && 2*left >= m.finished {
+		if left := len(m.ranks) - len(absent); left >= m.needed() && 2*left >= m.attempt.finished {
 			return absent
 		}
 	}

@@ -67,7 +67,7 @@ func (m *Machine) unloggedFloors() (floors []wire.Peer) {
 
 // logFloors writes an entry for those and the incidents alone, unless another entry is being written.
 func (m *Machine) logFloors() {
-	if m.phase != over && !m.appending && len(m.unloggedFloors()) > 0 {
+	if m.phase != over && m.entry == nil && len(m.unloggedFloors()) > 0 {
 		m.write(joblog.Entry{})
 	}
 }
@@ -77,13 +77,15 @@ func (m *Machine) logFloors() {
 func (m *Machine) NotAppended(err error) (waits bool) {
 	m.entry.refusal = err.Error()
 	isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-	return !isFull || m.errors.all == 0 && m.saving == nil
+	return !isFull || m.setbacks.errors.all == 0 && m.saving == nil
 }
 
-// pendingEntry says how the entry that is being written has fared.
+// pendingEntry is the entry that is being written.
 type pendingEntry struct {
 	since   time.Duration
 	refusal string // the last
+	// next is a Save or a Redo that must follow it.
+	next *joblog.Entry
 }
 
 // holdBack keeps a new worker's hello for later if the rank that it would get is not free yet, and reports whether it did.

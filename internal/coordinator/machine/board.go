@@ -45,7 +45,7 @@ func (m *Machine) shareOf(r wire.Rank) []byte {
 // isDone reports whether a rank has finished the round, or rests in it.
 func (m *Machine) isDone(r wire.Rank) bool {
 	s := &m.ranks[r]
-	return m.checkpoints[r] != nil || s.heartbeat.Rested && s.heartbeatAttempt == m.log.Attempt
+	return m.attempt.checkpoints[r] != nil || s.heartbeat.Rested && s.heartbeatAttempt == m.log.Attempt
 }
 
 // tally counts the ranks that are done and those that still work. Those that the round can do without are neither.
@@ -65,7 +65,7 @@ func (m *Machine) tally() (t tally) {
 		} else if !m.canDoWithout(r) {
 			t.working++
 		}
-		if m.isDone(r) && m.checkpoints[r] == nil {
+		if m.isDone(r) && m.attempt.checkpoints[r] == nil {
 			t.resting++
 		}
 	}
@@ -89,7 +89,7 @@ func (m *Machine) inform(r wire.Rank, changes []wire.Peer, t tally) {
 		down.Unfinished = t.working
 	}
 	// What a rank does after its rest can make it late too.
-	if left := t.working + t.resting; m.phase == running && m.isDone(r) && m.checkpoints[r] == nil && left <= few {
+	if left := t.working + t.resting; m.phase == running && m.isDone(r) && m.attempt.checkpoints[r] == nil && left <= few {
 		down.Unfinished = left
 	}
 	if down.Unfinished > 0 {

@@ -35,7 +35,7 @@ func TestAWorkerOfAnotherBuildGetsNoRankAndEndsTheRun(t *testing.T) {
 func TestAnEarlierRunsWorkerOfAnotherBuildIsNotAdopted(t *testing.T) {
 	s := newEmptyHarness(t, 1)
 	s.config.Build = submitted
-	hello := helloOf(0, s.newIncarnation())
+	hello := helloOf(0, s.tickets.newIncarnation())
 	hello.Build = edited
 	s.Hello(1, hello, Caller{Certified: true})
 	s.expect("rejected 0")

@@ -44,13 +44,13 @@ func (m *Machine) onCalls(r wire.Rank, attempt wire.Attempt, calls control.Calls
 	if attempt != m.log.Attempt {
 		return
 	}
-	m.calls.add(attempt.Round, r, calls)
+	m.attempt.calls.add(attempt.Round, r, calls)
 	switch {
-	case m.calls.mismatch == "" || m.phase != running:
+	case m.attempt.calls.mismatch == "" || m.phase != running:
 	case m.mayHaveRunTwice():
-		m.onDivergence(m.calls.mismatch)
+		m.onDivergence(m.attempt.calls.mismatch)
 	default:
-		m.fail(m.calls.mismatch + ": every rank must call the same collectives in the same order")
+		m.fail(m.attempt.calls.mismatch + ": every rank must call the same collectives in the same order")
 	}
 }
 
@@ -58,5 +58,5 @@ func (m *Machine) onCalls(r wire.Rank, attempt wire.Attempt, calls control.Calls
 // attempt. If they decided differently, the ranks can disagree now and still agree
 // in another attempt. Whom an earlier coordinator replaced is not known.
 func (m *Machine) mayHaveRunTwice() bool {
-	return m.config.Takeover && m.diverged == 0 || m.replaced
+	return m.config.Takeover && m.setbacks.diverged == 0 || m.replaced
 }

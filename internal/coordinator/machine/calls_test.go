@@ -57,7 +57,7 @@ func TestAReplacementMayExplainAMismatchAlsoOnceItIsLogged(t *testing.T) {
 	s.Closed(1, true)
 	s.arrive(3, 0)
 	s.Tick()
-	s.Actions, s.calls.mismatch = nil, "they differ"
+	s.Actions, s.attempt.calls.mismatch = nil, "they differ"
 	s.Message(2, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{}})
 	s.expect("redo")
 }

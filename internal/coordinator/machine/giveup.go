@@ -19,6 +19,21 @@ import (
 // maxStrikes is how often in a row the same work may fail, or end its worker's process.
 const maxStrikes = 3
 
+// setbacks counts what has gone wrong in a round.
+type setbacks struct {
+	diverged int // attempts that did not add up
+	losses   int // attempts in which the store lost an exchanged object
+	touched  int // attempts in which an input was touched
+	// errors and crashes are those of steps.
+	errors, crashes strikes
+	hadDeath        bool
+}
+
+// next returns the counts with which the next round begins.
+func (s *setbacks) next(triesAgain bool) setbacks {
+	return setbacks{errors: s.errors.next(triesAgain), crashes: s.crashes.next(triesAgain)}
+}
+
 // strikes counts one kind of failure. Its zero value has counted none.
 type strikes struct {
 	byRank map[wire.Rank]int // in this round
@@ -48,12 +63,12 @@ func (s *strikes) next(triesAgain bool) strikes {
 
 // hasStalled reports whether the round that is being saved, and that next follows, has got the job nowhere.
 func (m *Machine) hasStalled(next *joblog.Plan) bool {
-	return m.log.Plan.Least > 0 && m.hadDeath && !next.Commit && next.Done == m.log.Plan.Done
+	return m.log.Plan.Least > 0 && m.setbacks.hadDeath && !next.Commit && next.Done == m.log.Plan.Done
 }
 
 // enforceDeadline fails a job that has made no progress for too long, and reports whether it did.
 func (m *Machine) enforceDeadline() (failed bool) {
-	if m.now-m.log.Advanced-m.pausedSinceProgress() <= m.config.RoundTimeout {
+	if m.now-m.log.Advanced-m.pauses.since(m.log.Advanced) <= m.config.RoundTimeout {
 		return false
 	}
 	reason := fmt.Sprintf("round %d was not saved within %v", m.log.Attempt.Round, m.config.RoundTimeout)
@@ -81,10 +96,10 @@ func (m *Machine) lostWorkers() string {
 // onError replaces a worker that has failed. If most ranks fail, once is enough, but the store may well lose all their uploads together.
 func (m *Machine) onError(r wire.Rank, f *control.Failure) {
 	if f.Lost != "" {
-		m.errors.losses++
+		m.setbacks.errors.losses++
 	}
-	if m.errors.add(r) >= maxStrikes || m.errors.all-m.errors.losses >= max(maxStrikes, len(m.ranks)/2+1) {
-		m.fail(fmt.Sprintf("workers failed %d times %s: %s", m.errors.carried+m.errors.all, m.roundsOf(&m.errors), f.Reason))
+	if m.setbacks.errors.add(r) >= maxStrikes || m.setbacks.errors.all-m.setbacks.errors.losses >= max(maxStrikes, len(m.ranks)/2+1) {
+		m.fail(fmt.Sprintf("workers failed %d times %s: %s", m.setbacks.errors.carried+m.setbacks.errors.all, m.roundsOf(&m.setbacks.errors), f.Reason))
 	}
 	m.evict(r, "it failed: "+f.Reason)
 }
@@ -98,9 +113,9 @@ func (m *Machine) Crashed(r wire.Rank, how string) {
 	if how == "" || m.phase == over {
 		return
 	}
-	if before := m.crashes.most; m.crashes.add(r) >= maxStrikes {
-		m.fail(fmt.Sprintf("a step ended %d workers in a row %s: the last, of rank %d, %s", maxStrikes, m.roundsOf(&m.crashes), r, how))
-	} else if m.crashes.most > before { // Ranks that die of the same plan count once.
+	if before := m.setbacks.crashes.most; m.setbacks.crashes.add(r) >= maxStrikes {
+		m.fail(fmt.Sprintf("a step ended %d workers in a row %s: the last, of rank %d, %s", maxStrikes, m.roundsOf(&m.setbacks.crashes), r, how))
+	} else if m.setbacks.crashes.most > before { // Ranks that die of the same plan count once.
 		m.replanAfterCrash()
 	}
 }
@@ -116,7 +131,7 @@ func (m *Machine) roundsOf(s *strikes) string {
 func (m *Machine) resetCounts(save *joblog.Save) {
 	stalled := save != nil && save.Stalled
 	triesAgain := stalled || save != nil && m.log.Plan.Retry
-	m.errors, m.crashes, m.hadDeath = m.errors.next(triesAgain), m.crashes.next(triesAgain), false
+	m.setbacks = m.setbacks.next(triesAgain)
 	for r := 0; r < len(m.ranks) && !stalled; r++ {
 		m.ranks[r].deaths = 0
 	}

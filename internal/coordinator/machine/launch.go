@@ -50,7 +50,7 @@ func (m *Machine) launch(r wire.Rank) {
 		return
 	}
 	s.launchAt = never
-	if len(m.spares) > 0 {
+	if len(m.spares.waiting) > 0 {
 		m.promoteSpare(r)
 		return
 	}
@@ -80,7 +80,7 @@ func (m *Machine) relaunch(r wire.Rank) {
 // arrives, it is rejected, and leaves a warm process for the next launch.
 func (m *Machine) launchBackup(r wire.Rank) {
 	s := &m.ranks[r]
-	if m.phase == over || s.incarnation == 0 || m.now < s.backupDue || len(m.spares) > 0 {
+	if m.phase == over || s.incarnation == 0 || m.now < s.backupDue || len(m.spares.waiting) > 0 {
 		return
 	}
 	s.backupPending, s.backupDue = true, m.now+arrivalGrace
@@ -129,22 +129,11 @@ func (m *Machine) invoke(r wire.Rank) {
 func (m *Machine) issueLaunch(r wire.Rank) {
 	s := &m.ranks[r]
 	// Launches for one vacancy share a ticket, since any of them may come first.
-	if s.ticket <= s.latest || !m.unused[s.ticket] {
-		s.ticket = m.issueTicket()
+	if s.ticket <= s.latest || !m.tickets.isGood(s.ticket) {
+		s.ticket = m.tickets.issue()
 	}
 	m.record(event.Event{Kind: event.Launched, Rank: r})
 	m.do(Launch{Rank: r, Incarnation: s.ticket})
-}
-
-func (m *Machine) issueTicket() wire.Incarnation {
-	ticket := m.newIncarnation()
-	m.unused[ticket] = true
-	return ticket
-}
-
-func (m *Machine) newIncarnation() wire.Incarnation {
-	m.issued++
-	return wire.NewIncarnation(m.log.Epoch, m.issued)
 }
 
 // Launched handles the platform's answer to a Launch.
@@ -166,7 +155,7 @@ func (m *Machine) Launched(r wire.Rank, err error) {
 		m.awaitQuota(r)
 	case m.goesOnWithout(r) && (err != nil || s.launches > gentleAfter):
 		s.throttled, s.launches, s.launchAt = false, gentleAfter, m.now+longestGrace
-	case err != nil && (!m.hasHadWorker() && m.wokeAt == 0 || !control.MayPass(err)): // A pause uses up a launch's time too.
+	case err != nil && (!m.hasHadWorker() && m.pauses.wokeAt == 0 || !control.MayPass(err)): // A pause uses up a launch's time too.
 		m.noWorker(fmt.Sprintf("cannot launch a worker for rank %d: %v", r, err))
 	default:
 		s.throttled, s.launchError = false, err
@@ -213,9 +202,4 @@ func (m *Machine) noWorker(reason string) {
 		m.Resign()
 	}
 	m.fail(reason)
-}
-
-// FirstHolder returns the incarnation that a new job launches first for a rank.
-func FirstHolder(r wire.Rank) wire.Peer {
-	return wire.Peer{Rank: r, Incarnation: wire.NewIncarnation(1, uint32(r)+1)}
 }

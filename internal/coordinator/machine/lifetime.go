@@ -70,7 +70,7 @@ func (m *Machine) outlasted(r wire.Rank) bool {
 	s := &m.ranks[r]
 	ending := s.deadline-m.now < min(s.life()/20, time.Second)
 	lastChance := s.deadline+s.life() > m.log.Advanced+m.config.RoundTimeout
-	return s.active() && ending && !s.isRefused() && m.checkpoints[r] == nil && (s.hasWholeLife(m.opened) || lastChance)
+	return s.active() && ending && !s.isRefused() && m.attempt.checkpoints[r] == nil && (s.hasWholeLife(m.opened) || lastChance)
 }
 
 // neverConnected reports whether a rank's worker has waited all its life for the rendezvous, or for routes that it needs.

@@ -51,12 +51,12 @@ func TestAnOldSpareDoesNotTakeARankWhenAnEndOfLifeRedoesTheRound(t *testing.T) {
 	s.pass(40*time.Second, []Conn{1, 2}, nil)
 	s.show(4, s.lastTicket())
 	s.pass(19*time.Second, []Conn{1, 2}, nil)
-	if len(s.spares) != 1 || s.phase != running {
-		t.Fatalf("%d spares in phase %v", len(s.spares), s.phase)
+	if len(s.spares.waiting) != 1 || s.phase != running {
+		t.Fatalf("%d spares in phase %v", len(s.spares.waiting), s.phase)
 	}
 	s.SetClock(s.now + time.Second/2)
 	s.Closed(1, true)
-	if len(s.spares) > 0 || s.ranks[0].active() {
+	if len(s.spares.waiting) > 0 || s.ranks[0].active() {
 		t.Error("a spare that has used a third of its life is to end the next attempt")
 	}
 }

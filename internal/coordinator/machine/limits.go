@@ -14,7 +14,7 @@ import (
 // The limits are no part of what the job is, so the same command with higher ones resumes it.
 func (m *Machine) enforceLimits() (failed bool) {
 	// Workers are paid for in every phase. But a round that is being saved may be the last, so its entry gets a moment.
-	if m.phase == over || m.saving != nil && m.appending && m.now-m.entry.since <= slowEntry {
+	if m.phase == over || m.saving != nil && m.entry != nil && m.now-m.entry.since <= slowEntry {
 		return false
 	}
 	if m.phase == running && m.enforceMaxRows(m.rowsOut) {
@@ -47,7 +47,7 @@ func (m *Machine) enforceMaxRows(rows func() int64) (failed bool) {
 // The files of this round do not count yet, since the next plan may discard them.
 func (m *Machine) rowsOut() int64 {
 	rows := m.log.RowsAfter(&joblog.Save{}, &joblog.Plan{})
-	for r, c := range m.checkpoints {
+	for r, c := range m.attempt.checkpoints {
 		switch s := &m.ranks[r]; {
 		case s.heartbeatAttempt != m.log.Attempt:
 		case c == nil:

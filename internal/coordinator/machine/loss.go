@@ -16,17 +16,17 @@ type workerLoss struct {
 }
 
 func (m *Machine) lossCostsRound() bool {
-	return m.loss.reason != "" && (m.loss.serving || m.config.Recovery == RedoRound)
+	return m.attempt.loss.reason != "" && (m.attempt.loss.serving || m.config.Recovery == RedoRound)
 }
 
 // onServing handles Up.Serves.
 func (m *Machine) onServing() {
-	m.loss.serving = true
+	m.attempt.loss.serving = true
 	m.redoIfLossCostsRound()
 }
 
 func (m *Machine) redoIfLossCostsRound() {
 	if m.phase == running && m.lossCostsRound() {
-		m.redo(m.loss.reason, nil)
+		m.redo(m.attempt.loss.reason, nil)
 	}
 }

@@ -104,22 +104,12 @@ type Machine struct {
 	began  time.Duration
 	phase  phase
 
-	ranks  []rankState
-	conns  map[Conn]wire.Rank
-	issued uint32
-	// unused has the incarnations named in this coordinator's tickets that are still good.
-	unused map[wire.Incarnation]bool
-	// spares wait for a rank, in the order of their arrival.
-	spares        []holder
-	spareLaunches int
-	sparesDue     time.Duration // when all that were launched should have come
-	sparePause    time.Duration // under a scheduler, it doubles with each refill until a spare comes
+	ranks   []rankState
+	conns   map[Conn]wire.Rank
+	tickets tickets
+	spares  sparePool
 	// waiting are the new workers whose ranks are not free yet.
 	waiting []waitingHello
-	// appending is set while an entry is being written, and queued is a Save or a Redo that must follow it.
-	appending bool
-	entry     pendingEntry
-	queued    *joblog.Entry
 	// changes and revocations have yet to be sent to the workers.
 	changes     []wire.Peer
 	revocations []control.Revocation
@@ -138,27 +128,18 @@ type Machine struct {
 	// wasFull says that all were gathered under an earlier coordinator of the same command.
 	wasFull bool
 
-	opened      time.Duration
-	checkpoints []*joblog.Checkpoint
-	finished    int
-	calls       callOrder
-	loss        workerLoss
-	diverged    int               // attempts at this round that did not add up
-	losses      int               // and those in which the store lost an exchanged object
-	touched     int               // and those in which an input was touched
-	saving      *joblog.Save      // the round to log, while the program plans the next
-	incidents   []report.Incident // that the log lacks
-	// errors and crashes are those of steps, and hadDeath says that the round has lost a worker.
-	errors, crashes strikes
-	hadDeath        bool
+	opened    time.Duration
+	attempt   attemptState
+	setbacks  setbacks
+	saving    *joblog.Save      // the round to log, while the program plans the next
+	entry     *pendingEntry     // nil unless one is being written
+	incidents []report.Incident // that the log lacks
 	// replaced says that a rank has got a new worker since the last attempt was ended.
 	replaced bool
 	// replanning is why the current round was last planned again.
 	replanning string
 	// crashed says that the program has yet to be told of a crash.
 	crashed bool
-	// deferredRedo is a call for a redo that came before the round was opened again, or while the next was planned.
-	deferredRedo *control.Failure
 	// ranOnce is the attempt that all ranks finished last, if each of its steps certainly ran only once.
 	ranOnce *wire.Attempt
 	// lateFailure came after the commit. It ends the job only if a rollback withdraws the commit.
@@ -167,8 +148,7 @@ type Machine struct {
 	detector *detector.Detector
 	probing  bool // for Down.Probe
 	tickedAt time.Duration
-	wokeAt   time.Duration // zero unless the process has been paused
-	paused   time.Duration // in all, from the last progress before wokeAt
+	pauses   pauses
 	killedAt time.Duration // when the platform last said that a worker was killed as it started
 	meter    meter
 	yielder  yielder
@@ -180,10 +160,10 @@ type Machine struct {
 func New(c Config, log *joblog.History) *Machine {
 	m := &Machine{
 		config: c, log: log, now: log.Clock(), began: log.Clock(),
-		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, unused: map[wire.Incarnation]bool{},
+		ranks: make([]rankState, c.Ranks), conns: map[Conn]wire.Rank{}, tickets: newTickets(log.Epoch),
 		meter: meter{waits: map[string]time.Duration{}},
 	}
-	m.checkpoints = make([]*joblog.Checkpoint, c.Ranks)
+	m.attempt = newAttempt(c.Ranks)
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
 	m.missing = control.NewRankSet(c.Ranks)
 	m.yielder.random = rand.New(rand.NewPCG(uint64(log.Job), uint64(log.Epoch)))
@@ -252,7 +232,7 @@ func (m *Machine) Message(c Conn, up control.Up) {
 
 // Fail ends the job, which can be resumed. It is too late to refuse one that has saved a round, or is doing so.
 func (m *Machine) Fail(f *control.Failure) {
-	if f.Recovery == control.Refuse && (m.log.EverSaved() || m.saving != nil && m.appending) {
+	if f.Recovery == control.Refuse && (m.log.EverSaved() || m.saving != nil && m.entry != nil) {
 		f = &control.Failure{Recovery: control.Fail, Reason: f.Reason}
 	}
 	if m.phase == over {

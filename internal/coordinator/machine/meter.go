@@ -65,8 +65,8 @@ func (m *Machine) Progress() report.Progress {
 	plan := m.log.Plan
 	p := report.Progress{
 		Round: m.log.Attempt.Round, Label: plan.Label, Workers: len(m.ranks), Present: len(m.conns), Throttled: m.throttled(), Enough: m.hasEnough(),
-		Finished: m.finished, Rows: plan.Done, Total: plan.Total, Committed: m.log.Committed(), Used: m.Usage(), StoreFailure: m.storeFailure(),
-		Clock: m.now - m.pausedSinceProgress(),
+		Finished: m.attempt.finished, Rows: plan.Done, Total: plan.Total, Committed: m.log.Committed(), Used: m.Usage(), StoreFailure: m.storeFailure(),
+		Clock: m.now - m.pauses.since(m.log.Advanced),
 	}
 	// A round that is overdue has proved the estimate wrong.
 	if spent := m.now - m.opened; m.phase == running && spent < plan.Takes*3/2 {
@@ -103,7 +103,7 @@ func (m *Machine) Report() *report.Report {
 // Usage returns what the whole job has used, also under earlier coordinators.
 func (m *Machine) Usage() report.Usage {
 	u := report.Usage{Invocations: m.meter.invocations, WorkerSeconds: m.meter.spareTime.Seconds()}
-	for _, spare := range m.spares {
+	for _, spare := range m.spares.waiting {
 		u.WorkerSeconds += (m.now - spare.arrivedAt).Seconds()
 	}
 	for _, w := range m.waiting {

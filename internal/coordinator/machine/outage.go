@@ -108,7 +108,7 @@ func (m *Machine) resignIfCutOff() {
 func (m *Machine) storeFailure() string {
 	r := slices.IndexFunc(m.ranks, func(s rankState) bool { return s.heartbeat.Store.Failure != "" })
 	switch {
-	case m.appending && m.entry.refusal != "":
+	case m.entry != nil && m.entry.refusal != "":
 		return m.entry.refusal
 	case m.store.own.Failure == "" && r >= 0:
 		return m.ranks[r].heartbeat.Store.Failure

@@ -117,9 +117,9 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 		if m.isExpected(hello.Peer) {
 			m.cannotRun(refusal) // Every worker that we launch will be the same.
 		}
-	case m.unused[hello.Incarnation] && !caller.Certified && m.isPaused():
+	case m.tickets.isGood(hello.Incarnation) && !caller.Certified && m.isPaused():
 		refusal = yielding
-	case m.unused[hello.Incarnation] && !caller.Certified:
+	case m.tickets.isGood(hello.Incarnation) && !caller.Certified:
 		m.learnMemory(hello)
 		if !m.holdBack(c, hello, caller) {
 			refusal = m.redeemTicket(hello.Peer, worker)
@@ -155,7 +155,7 @@ func (m *Machine) isRank(r wire.Rank) bool { return uint(r) < uint(len(m.ranks))
 
 // isExpected reports whether a ticket is that of the launch for a vacant rank.
 func (m *Machine) isExpected(ticket wire.Peer) bool {
-	if !m.isRank(ticket.Rank) || !m.unused[ticket.Incarnation] {
+	if !m.isRank(ticket.Rank) || !m.tickets.isGood(ticket.Incarnation) {
 		return false
 	}
 	s := &m.ranks[ticket.Rank]
@@ -187,11 +187,11 @@ func (m *Machine) redeemTicket(ticket wire.Peer, worker holder) (refusal string)
 	case found && r == ticket.Rank && m.isExpected(ticket):
 		m.admit(r, ticket.Incarnation, worker)
 	case found:
-		m.admit(r, m.newIncarnation(), worker)
+		m.admit(r, m.tickets.newIncarnation(), worker)
 	case !m.keepSpare(worker):
 		return "its rank has a holder"
 	}
-	delete(m.unused, ticket.Incarnation)
+	m.tickets.spend(ticket.Incarnation)
 	return ""
 }
 
@@ -210,9 +210,7 @@ func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (r
 	case m.log.Attempt.Before(hello.Attempt), hello.Opener != "" && hello.Opener != m.log.OpenerOf(hello.Attempt):
 		return aheadOfLog
 	default:
-		if claim.Incarnation.Epoch() == m.log.Epoch { // The store has lost the takeover that had our number.
-			m.issued = max(m.issued, uint32(claim.Incarnation))
-		}
+		m.tickets.skipPast(claim.Incarnation)
 		m.wasFull = m.wasFull || hello.FullRoster
 		m.dropStaleCheckpoint(r, claim.Incarnation)
 		m.vacate(r, "a later incarnation holds its rank")
@@ -313,15 +311,15 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 func (m *Machine) begin() {
 	if m.config.Takeover && len(m.unsavedRevocations()) > 0 {
 		// There may have been no coordinator to redo the round when that worker was lost.
-		m.loss.reason = "a rank lost its worker around a takeover"
+		m.attempt.loss.reason = "a rank lost its worker around a takeover"
 	}
 	switch {
-	case m.deferredRedo != nil:
+	case m.attempt.deferredRedo != nil:
 		m.sendRoster()
-		m.onRedo(m.deferredRedo)
+		m.onRedo(m.attempt.deferredRedo)
 	case m.lossCostsRound():
 		m.sendRoster()
-		m.redo(m.loss.reason, nil)
+		m.redo(m.attempt.loss.reason, nil)
 	default:
 		m.open()
 	}
@@ -397,7 +395,7 @@ func (m *Machine) vacate(r wire.Rank, reason string) {
 	s.pastUsage.Add(s.heartbeat.Usage)
 	m.revoke(r, s.incarnation+1)
 	if m.phase == running && !s.sitsOut {
-		m.loss.reason = fmt.Sprintf("rank %d lost its worker", r)
+		m.attempt.loss.reason = fmt.Sprintf("rank %d lost its worker", r)
 	}
 	s.holder, s.lostWorker = holder{}, true
 	m.held--
@@ -421,7 +419,7 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 	if !planned {
 		m.do(AskCrash{worker, reason == hungUp})
 		m.noteIncident(report.Death, r, reason)
-		s.absent, s.deaths, s.lastDeath, m.hadDeath = true, s.deaths+1, reason, true
+		s.absent, s.deaths, s.lastDeath, m.setbacks.hadDeath = true, s.deaths+1, reason, true
 	}
 	if s.diedYoung = !planned && !aged; s.diedYoung {
 		s.cutOffFor, s.faultAt = 0, m.now
@@ -432,7 +430,7 @@ func (m *Machine) evict(r wire.Rank, reason string) {
 	m.dismissSpares(tooOld, outOfStep)
 	m.relaunch(r)
 	if redoes {
-		m.redo(m.loss.reason, nil)
+		m.redo(m.attempt.loss.reason, nil)
 		m.handOver(outOfStep)
 	}
 }

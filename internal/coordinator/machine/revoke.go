@@ -84,11 +84,5 @@ func (m *Machine) inheritRevocations(list []control.Revocation) {
 // dropStaleCheckpoint drops a rank's checkpoint if it came from an incarnation below
 // floor. That happens when we adopt a worker that an earlier coordinator had replaced.
 func (m *Machine) dropStaleCheckpoint(r wire.Rank, floor wire.Incarnation) (dropped bool) {
-	c := m.checkpoints[r]
-	if m.phase == writing || c == nil || c.Incarnation >= floor {
-		return false
-	}
-	m.checkpoints[r] = nil
-	m.finished--
-	return true
+	return m.phase != writing && m.attempt.dropBelow(r, floor)
 }

@@ -68,7 +68,7 @@ func (m *Machine) replan(last *joblog.Plan, reason string) {
 func (m *Machine) start(r wire.Rank) *control.Start {
 	start := &control.Start{
 		Attempt: m.log.Attempt, Opener: m.log.OpenerOf(m.log.Attempt), Common: m.log.Plan.Common, Share: m.shareOf(r), MayClose: m.mayClose(),
-		Replay: m.checkpoints[r] != nil, Replaced: m.ranks[r].lostWorker, AfterLoss: m.loss.reason != "", Milestone: m.commonMilestone(r),
+		Replay: m.attempt.checkpoints[r] != nil, Replaced: m.ranks[r].lostWorker, AfterLoss: m.attempt.loss.reason != "", Milestone: m.commonMilestone(r),
 	}
 	if m.gathered {
 		start.Age = m.headStart()
@@ -104,15 +104,14 @@ func (m *Machine) commonMilestone(r wire.Rank) *control.Milestone {
 // moment at which all of them were finished and alive would never be saved.
 func (m *Machine) onDone(r wire.Rank, attempt wire.Attempt, done *joblog.Checkpoint) {
 	// A survivor may have finished before this coordinator opens the round.
-	if m.phase == writing || attempt != m.log.Attempt || m.checkpoints[r] != nil {
+	if m.phase == writing || attempt != m.log.Attempt || m.attempt.checkpoints[r] != nil {
 		return
 	}
 	c := *done
 	c.Incarnation, c.At = m.ranks[r].incarnation, m.now
-	m.checkpoints[r] = &c
+	m.attempt.accept(r, &c)
 	m.record(event.Event{Kind: event.Accepted, Rank: r, Incarnation: c.Incarnation, Checkpoint: c.Objects()})
-	m.finished++
-	if m.finished == len(m.ranks) {
+	if m.attempt.finished == len(m.ranks) {
 		m.saveRound()
 	} else {
 		m.closeAbsent()
@@ -126,7 +125,7 @@ func (m *Machine) saveRound() {
 	}
 	save := &joblog.Save{Attempt: m.log.Attempt, Opened: m.opened}
 	var sent, received wire.Totals
-	for _, c := range m.checkpoints {
+	for _, c := range m.attempt.checkpoints {
 		sent.Add(c.Sent)
 		received.Add(c.Received)
 		save.Checkpoints = append(save.Checkpoints, *c)
@@ -159,10 +158,10 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 		case late && m.ranOnce != nil && attempt == *m.ranOnce: // No replay explains it, so the save lacks a result.
 			m.fail(f.Reason)
 		case late && attempt == m.log.Attempt && m.saving != nil:
-			m.deferredRedo = f
+			m.attempt.deferredRedo = f
 		case attempt != m.log.Attempt || m.phase == writing: // The attempt is over anyway.
 		case m.phase == gathering:
-			m.deferredRedo = f // The worker will not say it again.
+			m.attempt.deferredRedo = f // The worker will not say it again.
 		default:
 			m.onRedo(f)
 		}
@@ -199,20 +198,20 @@ func (m *Machine) onRedo(f *control.Failure) {
 		return
 	}
 	if f.Lost != "" {
-		m.losses++
+		m.setbacks.losses++
 	}
-	if m.losses >= maxExchangeLosses {
-		m.fail(fmt.Sprintf("in %d attempts at round %d, the store lost what the workers exchanged: %s", m.losses, m.log.Attempt.Round, f.Reason))
+	if m.setbacks.losses >= maxExchangeLosses {
+		m.fail(fmt.Sprintf("in %d attempts at round %d, the store lost what the workers exchanged: %s", m.setbacks.losses, m.log.Attempt.Round, f.Reason))
 		return
 	}
 	m.redo(f.Reason, nil)
 }
 
 func (m *Machine) onDivergence(reason string) {
-	m.diverged++
-	if m.diverged >= maxDiverged {
+	m.setbacks.diverged++
+	if m.setbacks.diverged >= maxDiverged {
 		m.fail(fmt.Sprintf("round %d did not add up in %d attempts, so its step is not deterministic: %s",
-			m.log.Attempt.Round, m.diverged, reason))
+			m.log.Attempt.Round, m.setbacks.diverged, reason))
 		return
 	}
 	m.redo(reason, nil)
@@ -228,9 +227,9 @@ func (m *Machine) redo(reason string, plan *joblog.Plan) {
 func (m *Machine) Planned(next *joblog.Plan) {
 	switch {
 	case m.phase != writing:
-	case m.saving != nil && m.deferredRedo != nil:
+	case m.saving != nil && m.attempt.deferredRedo != nil:
 		m.saving = nil
-		m.onRedo(m.deferredRedo)
+		m.onRedo(m.attempt.deferredRedo)
 	case m.saving != nil:
 		if m.enforceMaxRows(func() int64 { return m.log.RowsAfter(m.saving, next) }) {
 			return
@@ -258,8 +257,8 @@ func (m *Machine) NotPlanned(f *control.Failure) {
 		return
 	}
 	m.saving = nil
-	if m.touched++; m.touched >= maxTouched {
-		m.fail(fmt.Sprintf("in %d attempts at round %d, %s: leave the inputs alone, and run the same command again", m.touched, m.log.Attempt.Round, f.Reason))
+	if m.setbacks.touched++; m.setbacks.touched >= maxTouched {
+		m.fail(fmt.Sprintf("in %d attempts at round %d, %s: leave the inputs alone, and run the same command again", m.setbacks.touched, m.log.Attempt.Round, f.Reason))
 		return
 	}
 	m.replan(m.log.Plan, f.Reason)
@@ -268,8 +267,8 @@ func (m *Machine) NotPlanned(f *control.Failure) {
 // append logs a Save or a Redo, which ends the attempt.
 func (m *Machine) append(e joblog.Entry) {
 	m.phase = writing
-	if m.appending {
-		m.queued = &e
+	if m.entry != nil {
+		m.entry.next = &e
 		return
 	}
 	m.replaced = false
@@ -280,7 +279,7 @@ func (m *Machine) write(e joblog.Entry) {
 	e = m.log.AsNext(e)
 	e.At = m.now
 	e.Usage, e.Living, e.Floors = new(m.Usage()), m.livingUsage(), m.unloggedFloors()
-	m.appending, m.entry, e.Incidents = true, pendingEntry{since: m.now}, slices.Clone(m.incidents)
+	m.entry, e.Incidents = &pendingEntry{since: m.now}, slices.Clone(m.incidents)
 	m.do(Append{e})
 }
 
@@ -291,8 +290,8 @@ func (m *Machine) Appended(e joblog.Entry) {
 		m.fail(fmt.Sprintf("the coordinator wrote a bad log entry %d: %v", e.Number, err))
 		return
 	}
-	queued := m.queued
-	m.appending, m.queued, m.incidents = false, nil, m.incidents[len(e.Incidents):]
+	queued := m.entry.next
+	m.entry, m.incidents = nil, m.incidents[len(e.Incidents):]
 	if !e.OnlyBars() {
 		m.leaveAttempt(attempt, e)
 	} else if queued != nil && m.phase != over {
@@ -303,8 +302,7 @@ func (m *Machine) Appended(e joblog.Entry) {
 
 // leaveAttempt goes on from the attempt that a Save or a Redo has ended.
 func (m *Machine) leaveAttempt(attempt wire.Attempt, e joblog.Entry) {
-	m.finished, m.calls, m.loss, m.deferredRedo = 0, callOrder{}, workerLoss{}, nil
-	clear(m.checkpoints)
+	m.attempt = newAttempt(len(m.ranks))
 	for r := range m.ranks {
 		m.ranks[r].milestone, m.ranks[r].post = nil, nil
 	}
@@ -333,7 +331,7 @@ func (m *Machine) leaveAttempt(attempt wire.Attempt, e joblog.Entry) {
 
 // leaveRound resets the failure counts.
 func (m *Machine) leaveRound(save *joblog.Save) {
-	m.saving, m.diverged, m.losses, m.touched = nil, 0, 0, 0
+	m.saving = nil
 	m.detector.Progress()
 	m.resetCounts(save)
 }

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"slices"
+	"time"
 
 	"lockstep/internal/coordinator/detector"
 	"lockstep/internal/proto/control"
@@ -23,6 +24,14 @@ import (
 // shorter than a holder's, so that one which dies with a holder does not get its rank.
 const spareAckTimeout = detector.AckTimeout / 2
 
+// sparePool has the spares, and what decides when more are launched.
+type sparePool struct {
+	waiting  []holder // in the order of their arrival
+	launches int
+	due      time.Duration // when all that were launched should have come
+	pause    time.Duration // under a scheduler, it doubles with each refill until a spare comes
+}
+
 func (m *Machine) launchSpares() {
 	for range m.config.Spares {
 		m.launchSpare()
@@ -31,19 +40,19 @@ func (m *Machine) launchSpares() {
 
 // launchSpare names a rank beyond the job's last, and another each time, since lab hosts are chosen by rank.
 func (m *Machine) launchSpare() {
-	r := wire.Rank(len(m.ranks) + m.spareLaunches%m.config.Spares)
-	m.spareLaunches, m.sparesDue = m.spareLaunches+1, m.now+longestGrace
+	r := wire.Rank(len(m.ranks) + m.spares.launches%m.config.Spares)
+	m.spares.launches, m.spares.due = m.spares.launches+1, m.now+longestGrace
 	m.record(event.Event{Kind: event.Launched, Rank: event.NoRank})
-	m.do(Launch{Rank: r, Incarnation: m.issueTicket()})
+	m.do(Launch{Rank: r, Incarnation: m.tickets.issue()})
 }
 
 // keepSpare takes in a new worker for which there is no rank, and reports whether the job has a use for it.
 func (m *Machine) keepSpare(worker holder) bool {
-	if len(m.spares) == m.config.Spares {
+	if len(m.spares.waiting) == m.config.Spares {
 		return false
 	}
-	m.spares, m.sparePause = append(m.spares, worker), 0
-	m.sendTo(&m.spares[len(m.spares)-1], control.Down{Wait: true})
+	m.spares.waiting, m.spares.pause = append(m.spares.waiting, worker), 0
+	m.sendTo(&m.spares.waiting[len(m.spares.waiting)-1], control.Down{Wait: true})
 	return true
 }
 
@@ -64,14 +73,14 @@ func (m *Machine) promoteSpare(r wire.Rank) {
 		m.ranks[r].launchAt = m.now // to be tried again
 		return
 	}
-	m.admit(r, m.newIncarnation(), m.spares[len(m.spares)-1])
-	m.spares = m.spares[:len(m.spares)-1]
+	m.admit(r, m.tickets.newIncarnation(), m.spares.waiting[len(m.spares.waiting)-1])
+	m.spares.waiting = m.spares.waiting[:len(m.spares.waiting)-1]
 	m.launchSpare()
 }
 
 // dismissSpares ends the spares that match, and launches as many unless the job is over.
 func (m *Machine) dismissSpares(reason string, matches func(holder) bool) {
-	for _, spare := range m.spares {
+	for _, spare := range m.spares.waiting {
 		if !matches(spare) {
 			continue
 		}
@@ -82,7 +91,7 @@ func (m *Machine) dismissSpares(reason string, matches func(holder) bool) {
 			m.launchSpare()
 		}
 	}
-	m.spares = slices.DeleteFunc(m.spares, matches)
+	m.spares.waiting = slices.DeleteFunc(m.spares.waiting, matches)
 }
 
 // loseSpare replaces the spare on a connection, if there is one.
@@ -93,12 +102,12 @@ func (m *Machine) loseSpare(c Conn) {
 // tendSpares keeps the spares complete and young enough to be of use, and tells them that the coordinator is alive.
 func (m *Machine) tendSpares() {
 	m.dismissSpares(tooOld, m.pastHalfLife)
-	if m.now >= m.sparesDue && m.lacksOnlySpares() {
-		m.sparesDue = never
+	if m.now >= m.spares.due && m.lacksOnlySpares() {
+		m.spares.due = never
 		m.do(CheckQuota{wire.Rank(len(m.ranks))})
 	}
-	for i := range m.spares {
-		if spare := &m.spares[i]; m.now-spare.sentAt >= control.HeartbeatInterval {
+	for i := range m.spares.waiting {
+		if spare := &m.spares.waiting[i]; m.now-spare.sentAt >= control.HeartbeatInterval {
 			m.sendTo(spare, control.Down{})
 		}
 	}
@@ -106,21 +115,21 @@ func (m *Machine) tendSpares() {
 
 // lacksOnlySpares reports whether one is wanted, and would not take a rank's place in the quota.
 func (m *Machine) lacksOnlySpares() bool {
-	return len(m.spares) < m.config.Spares && m.held == len(m.ranks)
+	return len(m.spares.waiting) < m.config.Spares && m.held == len(m.ranks)
 }
 
 // refillSpares is QuotaChecked for the spares.
 func (m *Machine) refillSpares(atQuota bool) {
-	if m.sparesDue != never { // One has been launched since the question.
+	if m.spares.due != never { // One has been launched since the question.
 		return
 	}
-	if m.sparesDue = m.now + longestGrace; !atQuota && m.lacksOnlySpares() {
-		for range m.config.Spares - len(m.spares) {
+	if m.spares.due = m.now + longestGrace; !atQuota && m.lacksOnlySpares() {
+		for range m.config.Spares - len(m.spares.waiting) {
 			m.launchSpare()
 		}
 		if m.config.Platform.Scheduled { // The earlier ones may still be in its queue.
-			m.sparePause = 2 * max(m.sparePause, longestGrace)
-			m.sparesDue = m.now + m.sparePause
+			m.spares.pause = 2 * max(m.spares.pause, longestGrace)
+			m.spares.due = m.now + m.spares.pause
 		}
 	}
 }

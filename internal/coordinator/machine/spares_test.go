@@ -51,7 +51,7 @@ func TestRanksGoToTheFirstWorkersAndTheSlowestWaits(t *testing.T) {
 func TestASpareTakesADeadWorkersRankAtOnceAndIsLaunchedAgain(t *testing.T) {
 	s := withSpare(t)
 	for _, c := range []Conn{1, 3, 4} {
-		before, spare := s.ranks[0].incarnation, s.spares[0].conn
+		before, spare := s.ranks[0].incarnation, s.spares.waiting[0].conn
 		s.Closed(c, true)
 		s.show(spare+1, s.lastTicket())
 		s.expect(fmt.Sprintf("evicted 0, start 1.0 on %d, launched -1, wait on %d", spare, spare+1))
@@ -122,9 +122,9 @@ func TestASparesLostLaunchIsRepeatedOnceTheQuotaHasRoom(t *testing.T) {
 		if launches, reason := s.wait(longestGrace, false, nil); full != 0 || launches != 1 || reason != "" {
 			t.Fatalf("after %v: %d launches at the quota and %d below it, ended for %q", answer, full, launches, reason)
 		}
-		s.show(3, wire.Peer{Rank: 1, Incarnation: wire.NewIncarnation(1, s.issued)})
-		if launches, _ := s.wait(time.Minute, false, nil); launches != 0 || len(s.spares) != 2 {
-			t.Errorf("after %v: %d more launches, with %d spares", answer, launches, len(s.spares))
+		s.show(3, wire.Peer{Rank: 1, Incarnation: wire.NewIncarnation(1, s.tickets.issued)})
+		if launches, _ := s.wait(time.Minute, false, nil); launches != 0 || len(s.spares.waiting) != 2 {
+			t.Errorf("after %v: %d more launches, with %d spares", answer, launches, len(s.spares.waiting))
 		}
 	}
 }

@@ -47,8 +47,8 @@ func TestAWorkerOfALostTakeoverIsNotTakenForANewOne(t *testing.T) {
 	s := withSpare(t).takeOver()
 	ticket := s.lastTicket()
 	s.reconnect(1, 0, ticket.Incarnation)
-	if s.ranks[0].incarnation != ticket.Incarnation || len(s.spares) > 0 {
-		t.Errorf("rank 0 is held by %d, and %d spares wait", s.ranks[0].incarnation, len(s.spares))
+	if s.ranks[0].incarnation != ticket.Incarnation || len(s.spares.waiting) > 0 {
+		t.Errorf("rank 0 is held by %d, and %d spares wait", s.ranks[0].incarnation, len(s.spares.waiting))
 	}
 }
 

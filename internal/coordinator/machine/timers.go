@@ -48,7 +48,7 @@ func (m *Machine) Late() []Conn {
 			conns = append(conns, c)
 		}
 	}
-	for _, spare := range m.spares {
+	for _, spare := range m.spares.waiting {
 		conns = append(conns, spare.conn)
 	}
 	return conns
@@ -62,14 +62,21 @@ func (m *Machine) SetClock(now time.Duration) {
 
 // Woke says that the process has been paused for some time until now, so that no worker can have reached it.
 func (m *Machine) Woke(pause time.Duration) {
-	m.paused, m.wokeAt = m.pausedSinceProgress()+pause, m.now
+	m.pauses = pauses{wokeAt: m.now, total: m.pauses.since(m.log.Advanced) + pause}
 }
 
-func (m *Machine) pausedSinceProgress() time.Duration {
-	if m.wokeAt <= m.log.Advanced {
+// pauses are the times in which the coordinator's process has not run. The zero value has none.
+type pauses struct {
+	wokeAt time.Duration
+	total  time.Duration // from the job's last progress before wokeAt
+}
+
+// since returns how long the process has been paused since the job's last progress.
+func (p pauses) since(progress time.Duration) time.Duration {
+	if p.wokeAt <= progress {
 		return 0
 	}
-	return m.paused
+	return p.total
 }
 
 // Tick does whatever is due.
@@ -77,7 +84,7 @@ func (m *Machine) Tick() {
 	if m.phase == over || m.enforceLimits() || m.enforceDeadline() {
 		return
 	}
-	if !m.hasHadWorker() && m.now-max(m.arrivedAt, m.wokeAt, m.killedAt, m.yielder.throttledAt) > rosterTimeout {
+	if !m.hasHadWorker() && m.now-max(m.arrivedAt, m.pauses.wokeAt, m.killedAt, m.yielder.throttledAt) > rosterTimeout {
 		m.noWorker(m.whyRosterIsShort())
 		return
 	}
@@ -114,7 +121,7 @@ func (m *Machine) Tick() {
 // waitingFor says what the round is waiting for.
 func (m *Machine) waitingFor() string {
 	failure := m.storeFailure()
-	if m.appending && (m.phase == writing || len(m.waiting) > 0 || m.now-m.entry.since > slowEntry) {
+	if m.entry != nil && (m.phase == writing || len(m.waiting) > 0 || m.now-m.entry.since > slowEntry) {
 		return strings.TrimSuffix("the store has not taken the log's next entry: "+failure, ": ")
 	}
 	if failure != "" {
@@ -144,7 +151,7 @@ func (m *Machine) waitingFor() string {
 		}
 	}
 	return fmt.Sprintf("of %d ranks, %d have a worker, %d have reached the rendezvous and %d have finished",
-		len(m.ranks), len(m.conns), registered, m.finished)
+		len(m.ranks), len(m.conns), registered, m.attempt.finished)
 }
 
 // toResize returns what a command needs besides another number of workers.

@@ -53,7 +53,7 @@ func (m *Machine) isPaused() bool { return m.now < m.yielder.pausedUntil }
 func (m *Machine) awaitsQuota() bool {
 	able, refused := 0, false
 	for r := range wire.Rank(len(m.ranks)) {
-		if s := &m.ranks[r]; s.incarnation != 0 || m.checkpoints[r] != nil && m.yielder.hadEnough {
+		if s := &m.ranks[r]; s.incarnation != 0 || m.attempt.checkpoints[r] != nil && m.yielder.hadEnough {
 			able++
 		} else {
 			refused = refused || s.throttled
