@@ -227,6 +227,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [glob-beside-a-table-fails-its-commit](glob-beside-a-table-fails-its-commit.md): A job that read `lake/*/monday.parquet` failed with "has changed since the job read it" when another writer committed to `lake/all`, of which it had read nothing.
 - [glob-over-links-is-another-job-after-a-deployment](glob-over-links-is-another-job-after-a-deployment.md): A command whose table is `{data,data2}/*.parquet`, where both are links to shared folders, is refused as another job after a deployment.
 - [glob-reads-a-failed-spark-append](glob-reads-a-failed-spark-append.md): A glob such as `part*.parquet` or `day*/*.parquet` read the files of a Spark job that had not finished.
+- [glob-skips-an-unfinished-night](glob-skips-an-unfinished-night.md): A glob whose wildcard stood for the `=` of a partition left out a night that had not finished.
 - [go-values-change-without-an-error](go-values-change-without-an-error.md): An infinite date was read as one in the year 5881580, a -0.0 with `omitempty` lost its sign, and a NaN lost its payload.
 - [grid_short_row_hop_limit](grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
 - [groups-and-unions-drop-what-a-column-means](groups-and-unions-drop-what-a-column-means.md): A column that went through a group, a union or an expression lost its unit, zone, categories or pandas dtype.

@@ -100,7 +100,9 @@ func TestALocationWithNoFileIsRefusedIfTheTableReachesIntoIt(t *testing.T) {
 			c.without(func() {
 				c.bothRefuse(c.at(""), phrase)
 				c.bothRefuse(c.at("*/*.parquet"), phrase)
-				c.joins(c.at("*/in.parquet"), "FROM range(50) t(k)")
+				for _, glob := range []string{"*/in.parquet", "*/in*.parquet", "*/*n.parquet"} {
+					c.joins(c.at(glob), "FROM range(50) t(k)")
+				}
 			}, lost...)
 		}
 	})
@@ -115,7 +117,11 @@ func TestAGlobOfPartitionsIsRefusedIfALocationHasYetToPublishThem(t *testing.T) 
 			for _, glob := range []string{"*/p=0/*.parquet", "*/p=0", "*/*/*.parquet", "**/p=0/part-*"} {
 				c.bothRefuse(c.at(glob), "second is the output of a job that has not finished")
 			}
+			for _, glob := range []string{"*/p?0/*.parquet", "*/*0/*.parquet", "*/[p]*", "*/p=0/*-depth1.parquet", "*/p=0/part-0000[1-9]*", "{first/p=0,second/p=0}/*"} {
+				c.refuses(c.at(glob), "second is the output of a job that has not finished")
+			}
 			c.joins(c.at("f*/p=0/*.parquet"), even)
+			c.joins(c.at("{first/p=0,third/p=0}/*"), even)
 		}, "second/_SUCCESS", "second/p=0", "second/p=1")
 	})
 }

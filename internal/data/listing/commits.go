@@ -66,18 +66,48 @@ func locationOf(url string) (dir string, ok bool) {
 	return dir, true
 }
 
-// findsPartitionsOf reports whether the glob names dir, and then what may be a partitioned output there.
-func (at searchPath) findsPartitionsOf(dir string) bool {
-	key, isBelow := strings.CutPrefix(dir, at.root+"/")
-	for glob, step, ok := cutLast(at.glob, "/"); ok && isBelow; glob, step, ok = cutLast(glob, "/") {
-		if !strings.Contains(step, "=") && !doublestar.MatchUnvalidated(step, anyJobsFile[1:]) {
-			return false
-		}
-		if doublestar.MatchUnvalidated(glob, key) {
+// mayFindOutputIn reports whether the search could find a file that a job has yet to publish in dir.
+// The names of its partitions and files are not known, so any that the glob allows counts.
+func (at searchPath) mayFindOutputIn(dir string) bool {
+	key, isBelow := strings.CutPrefix(dir+"/", at.root+"/")
+	if !isBelow || hiddenPart(key) != "" {
+		return false
+	}
+	if at.matches(key + anyJobsFile[1:]) {
+		return true
+	}
+	steps := strings.Split(at.glob, "/")
+	if m := innerChoice.FindStringSubmatch(at.glob); m != nil && slices.ContainsFunc(steps, func(step string) bool { return !doublestar.ValidatePattern(step) }) {
+		// A choice has a slash.
+		return slices.ContainsFunc(strings.Split(m[2], ","), func(one string) bool { return searchPath{at.root, m[1] + one + m[3]}.mayFindOutputIn(dir) })
+	}
+	// The steps before n name dir, and the rest name what lies in it.
+	for n := len(steps) - 1; n >= 0 && mayNameOutput(steps[n], n == len(steps)-1); n-- {
+		if doublestar.MatchUnvalidated(path.Join(steps[:n]...), strings.TrimSuffix(key, "/")) {
 			return true
 		}
 	}
 	return false
+}
+
+var (
+	// innerChoice matches a glob with {a,b}. Its groups are what comes before, the choices, and the rest.
+	innerChoice = re(`^(.*)\{([^{}]*)\}(.*)$`)
+	// aroundWildcards matches a step of a glob that has some. Its groups are how all its matches begin and end.
+	aroundWildcards = re(`^([^*?[{]*)(?:[*?]|[*?[{].*[]*?}])([^]*?}]*)$`)
+	// jobsEnding matches the ends of the names of a job's Parquet files.
+	jobsEnding = re(`^[-0-9a-fpth]*\.parquet$`)
+)
+
+// mayNameOutput reports whether a step of a glob could match a partition of an output, or if it is the last, a file.
+func mayNameOutput(step string, isLast bool) bool {
+	m := aroundWildcards.FindStringSubmatch(step)
+	if m == nil || !isLast || !strings.Contains(step, ".") || strings.Contains(step, "=") {
+		return m != nil || strings.Contains(step, "=")
+	}
+	const start = "part-"
+	begins, ends := m[1], m[2]
+	return (strings.HasPrefix(start, begins) || strings.HasPrefix(begins, start)) && (strings.HasSuffix(".parquet", ends) || jobsEnding.MatchString(ends))
 }
 
 // A committedFile is an entry of a _SUCCESS.
@@ -111,7 +141,7 @@ func (l *Listing) readCommits(ctx context.Context, s *Stores) (*commits, error) 
 	}
 	isRead, found := map[string]bool{}, map[string][]string{} // by directory
 	for _, dir := range l.marked {
-		isRead[dir] = c.wouldFind(dir+anyJobsFile) || slices.ContainsFunc(l.searches, func(at searchPath) bool { return at.findsPartitionsOf(dir) })
+		isRead[dir] = c.wouldFind(dir+anyJobsFile) || slices.ContainsFunc(l.searches, func(at searchPath) bool { return at.mayFindOutputIn(dir) })
 	}
 	for _, f := range l.Files {
 		for _, url := range slices.Compact([]string{f.URL, canonical(f.URL)}) {
