@@ -14,6 +14,9 @@ sql.md tells that the sum's type can change, but not that the outputs then canno
 
 **Cause.** internal/engine/optimize/optimize.go `narrowSums` picks the type by the rows. internal/data/table/arrow.go `readArrow` asserts `arrowMeaning`, which includes an enum's values.
 
-**Open.** There was no time to try this fix: Give a sum one type whatever the rows (DuckDB's), or note the unit on the wide form and let the two widen. Let files with different enums be text with no known order, as `UNION ALL` of the same files gives.
+**Fixed for enums.** If one file's enum has all of another's values in the same order, the table has the longer one. We first meant to make all differing enums text, as `UNION ALL` does, but a grown enum would then lose an order that every night agrees on.
+`test_files_of_an_enum_that_has_grown_are_one_table_in_its_order` shows it.
+
+**Open for sums.** There was no time to try this fix: Give a sum one type whatever the rows (DuckDB's), or note the unit on the wide form and let the two widen.
 
 **Test.** `test/known/testdata/slow/nights-of-one-query-are-no-table.py` is expected to fail.

@@ -10,6 +10,9 @@ An upgrade splits a table of zoned times.
 
 **Cause.** internal/data/table/arrow.go `readArrow` asserts `arrowMeaning`, and pandas.go asserts `pandasZoneTopic`, though a zone or an enum changes no stored value.
 
-**Open.** There was no time to try this fix: Assert only `storedAs`. Where files differ in zone or enum, read UTC or text, as `UNION ALL` already does (derive.go `unitePart`).
+**Fix.** Only what changes a stored value must agree. Where files differ in the zone, the instants are in UTC, and an enum beside plain text is text, as in `UNION ALL`. `INT96` is not known to be an instant, so its zones must still agree.
+Ordering such text is refused, since the user may expect either order.
 
-**Test.** `test/known/testdata/slow/upgrade-splits-a-table-of-zoned-times.py` is expected to fail.
+**What stays.** 08eb69c1 wrote a grouped duration or period as a bare integer. Nothing tells that from a column that has changed its unit, so it is refused beside a later night. That is an upgrade step.
+
+**Test.** `test_files_that_show_instants_in_different_zones_are_one_table_in_utc` and `test_files_whose_enums_disagree_are_text_with_no_order`.

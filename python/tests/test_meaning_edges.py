@@ -591,6 +591,54 @@ def test_enums_with_different_categories_have_no_order_together():
     assert answer("SELECT max(c) FROM (SELECT c FROM a UNION ALL SELECT c FROM b)", "ab") == ["c"]
 
 
+def nights(*writers):
+    """Makes t.parquet a directory, with a file from each of some functions."""
+    Path("t.parquet").mkdir()
+    for n, write in enumerate(writers):
+        write(f"t.parquet/{n}.parquet")
+
+
+def enum_of(*order):
+    return pl.DataFrame({"c": pl.Series(order, dtype=pl.Enum(order))}).with_columns(s=pl.struct("c")).write_parquet
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_files_of_an_enum_that_has_grown_are_one_table_in_its_order(step):
+    nights(*[enum_of("low", "high"), enum_of("low", "mid", "high"), enum_of("low", "mid", "high", "full")][::step])
+    assert answer("SELECT DISTINCT c FROM t ORDER BY c") == ["low", "mid", "high", "full"]
+    rows, grown = pl.read_parquet(run("SELECT * FROM t")), pl.Enum(["low", "mid", "high", "full"])
+    assert dict(rows.schema) == {"c": grown, "s": pl.Struct({"c": grown})}
+    assert sorted(rows["c"]) == sorted(["low", "high"] * 3 + ["mid", "mid", "full"])
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    "other", [enum_of("odd", "low"), pl.DataFrame({"c": ["odd", "low"]}).write_parquet], ids=["enum", "text"]
+)
+def test_files_whose_enums_disagree_are_text_with_no_order(other, step):
+    nights(*[enum_of("low", "high"), other][::step], enum_of("low", "high"))
+    rows = pl.read_parquet(run("SELECT c FROM t WHERE c <> 'high'"))
+    assert rows["c"].dtype == pl.String
+    assert sorted(rows["c"]) == ["low", "low", "low", "odd"]
+    assert answer("SELECT max(c::VARCHAR) FROM t") == ["odd"]
+    with pytest.raises(lockstep.Refused, match="ordered categories"):
+        run("SELECT max(c) FROM t")
+
+
+@pytest.mark.parametrize(
+    "zones", [("Asia/Tokyo", None), (None, "Asia/Tokyo"), ("Asia/Tokyo", "Europe/Paris", "Asia/Tokyo")], ids=str
+)
+def test_files_that_show_instants_in_different_zones_are_one_table_in_utc(zones):
+    noon = pd.Timestamp("2024-03-09 12:00", tz="UTC").as_unit("us")
+    bare = duckdb.sql(f"SELECT TIMESTAMPTZ '{noon}' AS seen").write_parquet
+    nights(*[pd.DataFrame({"seen": [noon.tz_convert(zone)]}).to_parquet if zone else bare for zone in zones])
+    files = run("SELECT seen FROM t")
+    assert {pq.read_schema(file).field("seen").type.tz for file in files} == {"UTC"}
+    seen = pd.concat(map(pd.read_parquet, files))["seen"]
+    assert str(seen.dt.tz) == "UTC"
+    assert list(seen) == [noon] * len(zones)
+
+
 def test_pandas_is_told_no_arrow_dtype_that_it_cannot_parse():
     values = {"k": [1], "l": [["A"]], "s": [{"m": 1}], "f": pa.array([b"ab"], pa.binary(2)), "j": pa.array(["1"], pa.json_())}
     pa.table(values).to_pandas(types_mapper=pd.ArrowDtype).to_parquet("t.parquet")

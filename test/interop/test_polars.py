@@ -63,10 +63,10 @@ def test_a_schema_that_evolved(lockstep, table, keys):
     assert_same(lockstep.join(table, keys), pl.concat(map(pl.read_parquet, sorted(table.iterdir())), how="diagonal"))
 
 
-def test_enums_that_differ_are_refused(lockstep, table, keys):
+def test_enums_that_differ_are_text(lockstep, table, keys):
     for k, (name, values) in enumerate({"a": ["low", "high"], "b": ["other", "low"]}.items()):
         pl.DataFrame({"k": [k], "grade": pl.Series(values[:1], dtype=pl.Enum(values))}).write_parquet(table / f"{name}.parquet")
-    lockstep.refuses(table, keys, '"grade"', "a.parquet", "b.parquet")
+    assert sorted(pl.read_parquet(lockstep.join(table, keys))["grade"]) == ["low", "other"]
 
 
 def test_beside_a_table_of_pandas(lockstep, table):

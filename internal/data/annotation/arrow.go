@@ -63,11 +63,18 @@ func (c *Column) readArrow(w *parsedFooter, t columnar.Type, stated *arrow.Field
 		c.arrow[path] = cmp.Or(c.arrow[path], &arrowHint{Field: own, plain: plainArrowType(t), guessed: true})
 		return nil
 	}
-	if err := c.assert(w, aboutPart("the Arrow type", path), arrowMeaning(own)); err != nil {
+	// Files may differ in an enum's values, and in the zone that they show instants in. Neither changes a stored value.
+	binding := arrowMeaning(own)
+	if storedAs(own) == nil && t.Form == columnar.Value && (t.Leaf.UTC || enumValues(own) != "") {
+		binding = ""
+	}
+	if err := c.assert(w, aboutPart("the Arrow type", path), binding); err != nil {
 		return err
 	}
 	if hint := c.arrow[path]; hint == nil || hint.guessed {
 		c.arrow[path] = &arrowHint{Field: own, plain: plainArrowType(t)}
+	} else if arrowMeaning(hint.Field) != arrowMeaning(own) {
+		c.reconcile(w, path, &arrowHint{Field: own, plain: plainArrowType(t)})
 	} else if !hint.equals(own) {
 		hint.disputed = true
 	}
@@ -81,6 +88,38 @@ func (c *Column) readArrow(w *parsedFooter, t columnar.Type, stated *arrow.Field
 		}
 	}
 	return nil
+}
+
+// reconcile is for a file that gives a part another zone or enum than those before it. An enum that has only
+// gained values is the longer one. Otherwise instants are in UTC, and enums are text that has no known order.
+func (c *Column) reconcile(w *parsedFooter, path string, theirs *arrowHint) {
+	ours := c.arrow[path]
+	switch a, b := enumValues(ours.Field), enumValues(theirs.Field); {
+	case extendsEnum(a, b):
+	case extendsEnum(b, a):
+		c.arrow[path] = theirs
+	default:
+		c.arrow[path] = &arrowHint{disputed: true}
+		if path == "" && a == "" && b == "" {
+			c.showInUTC(w)
+		}
+		if before := c.ordered[path]; a != "" || b != "" {
+			c.ordered[path] = &orderedPart{file: w.URL(), categories: func() ([]string, error) { return nil, ErrNoOrder }, chosen: before == nil || before.chosen}
+		}
+	}
+}
+
+// extendsEnum reports whether one list of enumValues has all of another's, in the same order. Neither may be empty.
+func extendsEnum(longer, shorter string) bool {
+	all, _ := parseEnum(longer)
+	wanted, _ := parseEnum(shorter)
+	missing := wanted
+	for _, value := range all {
+		if len(missing) > 0 && missing[0] == value {
+			missing = missing[1:]
+		}
+	}
+	return len(wanted) > 0 && len(missing) == 0
 }
 
 // childPath names a part of a column the same in every file.

@@ -46,7 +46,8 @@ func Describe(schema, partitions *columnar.Schema, files iter.Seq[File]) ([]*Col
 			switch {
 			case partitions.Find(own.Name) >= 0:
 			case !footer.AllNull(field):
-				c.conflict, c.widened = cmp.Or(c.conflict, c.read(w, field)), c.widened || !own.Nested && !own.SameType(schema.Fields[place])
+				c.conflict = cmp.Or(c.conflict, c.read(w, field))
+				c.widened = c.widened || !own.Nested && !own.SameType(schema.Fields[place])
 			case !hasFallback && own.SameType(schema.Fields[place]):
 				fallbacks[c] = statement{w, field}
 			}

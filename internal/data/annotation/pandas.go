@@ -169,7 +169,16 @@ func (c *Column) readPandas(w *parsedFooter, t columnar.Type) error {
 		return nil // pandas notes no zone for one, whether or not it has any.
 	}
 	zone, _ := stated.Metadata["timezone"].(string)
-	return c.assert(w, pandasZoneTopic, zone)
+	if err := c.assert(w, pandasZoneTopic, zone); err == nil || t.Form != columnar.Value || !t.Leaf.UTC {
+		return err
+	}
+	c.showInUTC(w)
+	return nil
+}
+
+// showInUTC is for instants that files show in different zones. No file's dtype then holds for the table.
+func (c *Column) showInUTC(w *parsedFooter) {
+	c.assertions[pandasZoneTopic], c.widened = assertion{"UTC", c.name, w.URL()}, true
 }
 
 // pandasMetadata returns nil unless a column comes from pandas or has a time zone. The result of a

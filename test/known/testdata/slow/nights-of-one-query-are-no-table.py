@@ -1,14 +1,10 @@
 """Two nights' outputs of one query are refused as a table, since their types follow the data. 08eb69c1 reads its own."""
 from case import *
-import pandas as pd, polars as pl
+import pandas as pd
 
 
 def waits(path, rows):  # 120,000 waits of a day are over 292 years.
     pd.DataFrame({"k": "a", "wait": pd.to_timedelta([1] * rows, unit="D").as_unit("ns")}).to_parquet(path)
-
-
-def enums(path, names):
-    pl.DataFrame({"k": pl.Series(list(names), dtype=pl.Enum(list(names)))}).write_parquet(path)
 
 
 def query(text, table, out):
@@ -26,8 +22,8 @@ def month(value, make, *nights):
     return [] if holds(place / "month", f"SELECT k, {value} / 1e9 FROM '{place}/*.parquet' GROUP BY k") else [done.said]
 
 
-if failures := month("sum(wait)", waits, 100_000, 90_000) + month("count(*)", enums, "ab", "ab"):
+if failures := month("sum(wait)", waits, 100_000, 90_000):
     cannot(failures)
-if failures := month("sum(wait)", waits, 100_000, 120_000) + month("count(*)", enums, "ab", "abc"):
+if failures := month("sum(wait)", waits, 100_000, 120_000):
     bug("\n".join(failures))
 held()
