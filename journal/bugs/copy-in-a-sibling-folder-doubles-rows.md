@@ -14,4 +14,4 @@ A file with a unique name was read twice if it had been copied from `night/` to 
 
 **Cost.** Only files that agree with another in size and footer are read.
 
-**Test.** `TestACopyWithAUniqueNameIsRefusedInAnyFolder`. `TestGapACopyInAFolderThatDiffersOnlyInNumbersIsRead` shows what is open.
+**Test.** `TestACopyWithAUniqueNameIsRefusedInAnyFolder`. `TestACopyInAFolderThatDiffersOnlyInNumbersIsRead` shows what is left, which is [a limit](../../docs/tables.md#what-a-table-cannot-show): Spark, DuckDB, pyarrow and Polars read both files too. Exempting only names of pyarrow's pattern would catch more copies, but not all, and would be a third guess on top of two.

@@ -21,4 +21,4 @@ We read 1,161 files of about ten writers before and after. The first try refused
 
 **Open.** A flip that leaves a valid file, as in a name, a bound, or a value in a page with no checksum. Other writers' pages are not held to this rule, since we do not know what they may leave in them.
 
-**Test of what is left.** [damage-that-leaves-a-valid-file.py](../../test/known/testdata/damage-that-leaves-a-valid-file.py) is expected to fail.
+**What is left is [a limit](../../docs/tables.md#what-a-table-cannot-show).** The damaged file can equal a sound one byte for byte. `test_damage_that_leaves_a_valid_file_is_read_as_pyarrow_reads_it` shows it.

@@ -14,7 +14,7 @@ Refusing such a table at once was rejected, since most jobs never order by that 
 
 Our first version made the partition column an enum again in the next output. That would have changed its type between two nights, which then cannot be read together, so it is still written as text.
 
-What stays: a file that pandas wrote with ordered numbers has no trace of their order, and they compare as numbers.
+What stays is [a limit](../../docs/tables.md#what-a-table-cannot-show): a file that pandas wrote with ordered numbers has no trace of their order, and they compare as numbers.
 We wrote the same values with the orders 1 < 2 < 3 and 3 < 2 < 1, by pandas 3.1 and pyarrow 27: the two files are equal byte for byte, and pandas reads both as plain `int64`.
 So the order cannot be honoured, and our answer is that of pandas on the file. A refusal would also meet every ascending rating, which is answered rightly today.
 

@@ -374,10 +374,16 @@ def test_two_enums_of_one_name_keep_their_own_orders(beside):
     assert greatest(t, "max") == "a"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_gap_for_the_order_of_numeric_categories_in_a_file():
+def test_numeric_categories_in_a_file_compare_as_numbers_as_in_pandas():
     in_order(3, 2, 1).to_pandas().to_parquet("t.parquet")
-    assert greatest("t.parquet", "max") == 1
+    assert greatest("t.parquet", "max") == pd.read_parquet("t.parquet")["c"].max() == 3
+
+
+def test_damage_that_leaves_a_valid_file_is_read_as_pyarrow_reads_it():
+    file, value = Path("t.parquet"), 0x1122334455667788
+    pq.write_table(pa.table({"v": [0, value, 2**62]}), file, compression="none", use_dictionary=False)
+    file.write_bytes(file.read_bytes().replace(value.to_bytes(8, "little"), (value ^ 1).to_bytes(8, "little")))
+    assert sorted(answer("SELECT v FROM t")) == pq.read_table(file)["v"].to_pylist() == [0, value ^ 1, 2**62]
 
 
 @pytest.mark.parametrize("columns", ["recent - 719162, s", "*, recent + 1", "min(d), min(s.ts)"])

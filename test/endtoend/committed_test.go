@@ -147,8 +147,8 @@ func TestASparkJobThatHasNotFinishedIsRefused(t *testing.T) {
 	})
 }
 
-// It shows an issue of docs/known-issues.md: the second file is half of an append, whose abort has removed _temporary.
-func TestGapAFailedSparkAppendThatLeftNoTraceIsRead(t *testing.T) {
+// It shows a limit of docs/tables.md: the second file is half of an append, whose abort has removed _temporary.
+func TestAFailedSparkAppendThatLeftNoTraceIsRead(t *testing.T) {
 	c := newTableTrial(t, false)
 	c.put("part-00000-6f15e379-0541-4f44-a980-81066051dbe8-c000.snappy.parquet", "i AS k")
 	c.putText("_SUCCESS", "")

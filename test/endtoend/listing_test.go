@@ -116,8 +116,8 @@ func TestACopyWithAUniqueNameIsRefusedInAnyFolder(t *testing.T) {
 	c.joins(c.at(""), "SELECT k FROM range(50) t(k), range(3)")
 }
 
-// It shows an issue of docs/known-issues.md: the second file is a copy, but its folder looks like another partition.
-func TestGapACopyInAFolderThatDiffersOnlyInNumbersIsRead(t *testing.T) {
+// It shows a limit of docs/tables.md: the second file is a copy, but its folder looks like another partition.
+func TestACopyInAFolderThatDiffersOnlyInNumbersIsRead(t *testing.T) {
 	c := newTableTrial(t, false)
 	for _, folder := range []string{"night1", "night2"} {
 		c.put(folder+"/6f1c2b9e3a474d0c9b550e8f7a1d2c34-0.parquet", "i AS k")

@@ -139,17 +139,17 @@ func TestNullsWithSeveralSlotsAreDamageUnlessAllListsHaveAsMany(t *testing.T) {
 	}
 }
 
-func TestGapDamageThatLooksLikeDuckDBsNullArrayIsNotNoticed(t *testing.T) {
+// It shows a limit of docs/tables.md.
+func TestDamageThatLooksLikeDuckDBsNullArrayIsReadAsOne(t *testing.T) {
 	type row struct {
 		Array []int64 `parquet:"array,optional,list"`
 	}
 	f := fileOf(t, []row{{[]int64{1, 2}}})
 	damaged := columnar.NewBatch(f.Schema)
 	ct.Check(t, eachBatch(f, 0, f.Rows, ReadOptions{}, func(b *columnar.Batch) { damaged.Append(b, 0, b.Rows()) }))
-	clear(damaged.Columns[0].Def)
+	damaged.Columns[0].Def = []byte{0, 0}
 	f = open(t, write(t, f.Schema, WriteOptions{}, damaged))
 	f.Writer = "DuckDB"
-	if err := eachBatch(f, 0, f.Rows, ReadOptions{}, func(*columnar.Batch) {}); err != nil {
-		t.Errorf("got %v: if this gap has closed, take it off the known issues", err)
-	}
+	null := fileOf(t, []row{{}})
+	ct.SameRows(t, readRows(t, f, 0, f.Rows, ReadOptions{}), readRows(t, null, 0, null.Rows, ReadOptions{}))
 }
