@@ -169,6 +169,8 @@ func (d directory) ReadAt(ctx context.Context, o Object, p []byte, offset int64)
 			return err
 		case isCopy(o.Version, version(info)):
 			return fmt.Errorf("%s: %w", name, ErrCopied)
+		case o.Version != "" && o.Version != version(info) && sameFile(o.Version, version(info)):
+			return fmt.Errorf("%s: %w: it was rewritten with its old size and time, or has had a chmod, a chown or a new hard link, which look the same", name, ErrChanged)
 		case o.Version != "" && o.Version != version(info):
 			return fmt.Errorf("%s: %w", name, ErrChanged)
 		case errors.Is(readErr, io.EOF):

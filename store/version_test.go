@@ -104,3 +104,22 @@ func TestGapAFileWhoseModeChangesCountsAsChanged(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadAfterAChmodNamesThatAsAPossibleCause(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "input")
+	if err := os.WriteFile(name, []byte("old"), 0o666); err != nil {
+		t.Fatal(err)
+	}
+	s, err := store.Open(t.Context(), filepath.Dir(name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	listed, err := s.List(t.Context(), "")
+	for try := 0; err == nil && try < 500; try++ { // The change time moves only with the kernel's ticks.
+		time.Sleep(10 * time.Millisecond)
+		err = errors.Join(os.Chmod(name, 0o400), s.ReadAt(t.Context(), listed[0], make([]byte, 2), 1))
+	}
+	if !errors.Is(err, store.ErrChanged) || !strings.Contains(err.Error(), "a chown") {
+		t.Errorf("got %v", err)
+	}
+}

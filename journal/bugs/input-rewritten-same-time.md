@@ -18,3 +18,13 @@ A rule that lets the first pass lets the second pass too, and gives a wrong answ
 One process would then read all of both tables at each start, also the columns and row groups that the job promises not to read.
 
 Falling back on the content when only the change time differs does not help either. By then the old content is gone, and nothing was kept of it to compare with. A Parquet footer will not do, since other rows can have the same sizes and statistics.
+
+**Looked at again, and left.** Each way that we found trades this refusal for a wrong answer that is rarer but silent:
+
+| Way | Lets through |
+|---|---|
+| Accept a new change time if the mode, owner or number of links changed too | A `cp -p` from a file with another mode. It also still refuses a `chmod` to the same mode, and a link that came and went |
+| Accept it if the footer is the same | A corrected value in a page whose size and bounds stay the same |
+
+One way gives no wrong answer: the command could begin the job again by itself, on the files as they are then. That needs a job to replace its own failed run without `--overwrite`, and was not built.
+A running job's error now names these causes.
