@@ -124,7 +124,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [buffers-and-files-reviewed](buffers-and-files-reviewed.md): poisoned buffers, listings of odd names, and memory that wide tables had lost.
 - [sql-review](sql-review.md): a limit that picked its rows twice, ranges in other spellings, and what held.
 - [partitioned-output](partitioned-output.md): one encoder for all partitions, and a rank's files count together or not at all.
-- [even-writing](even-writing.md): where matches cluster, each rank gets dense and sparse rows, and the busiest writes 1.01 to 1.13 times the mean.
+- [even-writing](even-writing.md): giving each rank dense and sparse rows evened the writing where matches cluster, but saved no time, and was deleted.
 - [guards](guards.md): counts that every join keeps decide `--expect` and `--min-matched`; a job with other guards is another job.
 - [computed-keys](computed-keys.md): `--on` takes SQL, and every spelling that named columns still does.
 - [choices-that-wait](choices-that-wait.md): a plan can choose by a count of rows, which settles the width of a sum and the pairs that a limit needs.

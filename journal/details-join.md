@@ -122,8 +122,7 @@ The rank that holds a bucket is its *owner*. The plans differ in how probe rows 
 | A key that is hot in the probe table | Needs the sampling round to spread it | Costs one lookup a rank and wave |
 | Is the slower plan when | Probe rows are wide or sorted | Build rows are wide and seldom asked for twice, or one key has much of the build table |
 
-If the pilot samples show that matches cluster, a lookup gives each rank [both dense and sparse rows](even-writing.md), so that all write about as much. That keeps the order,
-in up to about four times as many files. It is not done with `--exchange store`, or for computed keys.
+A lookup writes a row where it was read, so ranks write unevenly where matches cluster. [Evening that out](even-writing.md) was built and deleted.
 
 A lookup's morsels are its *waves*. One is written while the next is fetched and asked for, so the link is busy both ways. A wave does not ask for the keys that the one before had, if both fit.
 A job has as many waves as its memory needs, one for about 64 MiB that a rank reads from S3, and more while each saves 1.5% of the time. A large first one is halved, and on a fast link the last. The report's `notes.stages` says when each stage last ended:

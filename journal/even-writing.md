@@ -1,5 +1,7 @@
 # Even writing where matches cluster
 
+**This was built, and then [deleted](#why-it-was-deleted)** by the commit "Delete even writing". Release 0.1.0 has it.
+
 ## The problem
 
 A lookup writes a row where it was read, and splits were even in bytes read. If a catalogue covers two thirds of sorted calls, a third of the ranks write nothing, and the rest 1.5 times the mean.
@@ -43,3 +45,22 @@ build table so large that the two samples share only a few dozen keys.
 
 Fourteen clustered joins matched DuckDB: every kind, partitioned inputs and outputs, filters, `--any-order` and guards. But two fault runs broke the checker's rule of coverage, although their rows were right.
 It knew one range for each rank, and one numbering of a table's rows, while a lookup that turns into a shuffle now has two. It now goes by the rows' numbers in their files, which are what a worker reads.
+
+## Why it was deleted
+
+It took 344 lines, and a second numbering of rows (`PlaceSpan`) in every package that handles a morsel. Taking one numbering for the other [caused a wrong answer](bugs/lost-flags-are-told-other-keys.md).
+We had guessed that it would pay where each worker's own link is the limit, so that was timed before it went.
+
+`alleles`, with 12 million sorted calls (55 MB) and parts of a catalogue of 3 million (37 MB), by lookup on 16 workers in the lab, with an S3 server. The two builds took turns, on 4 cores of a busy machine.
+
+| The catalogue has | Link | Seconds with it | Without | Workers' CPU, with and without | Busiest rank's rows over the mean, with and without |
+|---|--:|---|---|---|---|
+| The first two thirds | 10 Mbit/s | 18.9, 17.6, 17.9 | 16.5, 17.5, 18.4 | 19.2 s, 15.0 | 1.23, 1.55 |
+| Two files of 24 | 10 Mbit/s | 16.7, 14.1, 15.7 | 13.5, 15.6, 14.0 | 14.8, 12.4 | 2.26, 6.11 |
+| The first two thirds | 625 Mbit/s | 4.2, 3.3, 3.3 | 2.8, 2.7, 3.7 | 8.6, 7.8 | 1.02, 1.55 |
+| Two files of 24 | 625 Mbit/s | 2.8, 2.8, 2.7 | 1.7, 2.3, 2.3 | 6.9, 5.8 | 1.13, 12.4 |
+
+The last two columns are medians. It did even the writing, but its median time was 0.4 to 1.7 s longer in each case, and it took 10 to 28% more CPU. On the slow link, most of these jobs also had a further round, both with it and without.
+
+This is its own case, and a kind one for the plain plan: the output is only 38 MB, or 4. A join whose clustered matches are wide, so that uploads take most of its time, was not timed, and may be slower without it.
+Dealing out work while a round runs would serve that, and needs no second numbering.

@@ -67,7 +67,7 @@ The exact jobs in which each pair ran, of 870 from seed 10000. All 432 possible 
 
 | Path | Step | second copy | leftover round | telling | remade morsel | rollback | new plan | resume on other sizes |
 |---|---|--:|--:|--:|--:|--:|--:|--:|
-| spreading | inner | 7 | 7 | 5 | 8 | 6 | 5 | 7 |
+| spreading, [since deleted](even-writing.md#why-it-was-deleted) | inner | 7 | 7 | 5 | 8 | 6 | 5 | 7 |
 | spreading | left | 6 | 5 | 3 | 6 | 4 | 6 | 4 |
 | spreading | right | 2 | 7 | 6 | 6 | 6 | 5 | 8 |
 | spreading | full | 8 | 8 | 6 | 8 | 6 | 8 | 9 |

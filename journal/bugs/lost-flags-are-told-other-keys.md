@@ -16,4 +16,6 @@ After one pause or death of a worker, a right join by lookup committed thousands
 
 **Cost.** None.
 
-**Test.** `TestLostFlagsAreToldTheKeysOfTheirOwnMorselsInATableThatIsDealtInAnotherOrder`, for right, semi and anti joins. It uses the real planner, and an owner that no request reaches.
+**Test.** `TestLostFlagsAreToldTheKeysOfTheirOwnMorsels`, for right, semi and anti joins. It uses the real planner, and an owner that no request reaches.
+
+**Since then** [even writing was deleted](../even-writing.md#why-it-was-deleted), and with it the second numbering of rows.

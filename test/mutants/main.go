@@ -59,6 +59,9 @@ const (
 	dropLast    = "byPart[i] = byPart[i][:max(len(byPart[i])-1, 0)]\n"
 )
 
+// otherKeys are those of any morsel but the right one.
+const otherKeys = "Keys: func() *key.Keys { for span, keys := range asked { if span != m.Span { return keys } }; return asked[m.Span] }()"
+
 var mutants = []mutant{
 	{1, "skip the conservation check", rounds, "if sent != received {", "if false {", machines},
 	{1, "trust a replacement's stream", "internal/exchange/receiver.go", "case mix(s.digest, sum) != d.Digest:", "case false:", machines},
@@ -72,7 +75,7 @@ var mutants = []mutant{
 	{1, "lose the match flags that a second server set", take, "if t.anyScanned(f.Unheard) {", "if false {", schedule},
 	{1, "lose the saved match flags", flags, "t.Matched.Set(numbers...)", "", leftover},
 	{1, "set match flags that were not saved", flags, "flags[bucket][bit/8]>>(bit%8)&1 != 0", "flags[bucket][bit/8] != 0", leftover},
-	{1, "tell the keys of another morsel", fill, "Keys: asked[m.PlaceSpan]", "Keys: asked[split.PlaceSpan(m.Position())]", running},
+	{1, "tell the keys of another morsel", fill, "Keys: asked[m.Span]", otherKeys, running},
 	{1, "end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", running},
 	{1, "send one row twice and another not at all", sorter, "s.outbox.rows.Add(b, s.rows, s.to)",
 		"wrong := slices.Clone(s.rows)\nif len(wrong) > 1 { wrong[0] = wrong[1] }\ns.outbox.rows.Add(b, wrong, s.to)", running},
@@ -92,7 +95,7 @@ var mutants = []mutant{
 		"s, q := streams[i], questions[i]\nif n := q.numbers; len(n) > 1 { n[0], n[1] = n[1], n[0] }\n", drawn},
 	{1, "drawn: swap two keys' numbers on their way through the store", "internal/engine/op/lookup/store.go", "\t\t\ts.sent, x.open[s.Owner] =",
 		"if n := q.numbers; len(n) > 1 { n[0], n[1] = n[1], n[0] }\ns.sent, x.open[s.Owner] =", drawn},
-	{1, "drawn: tell the keys of another morsel", fill, "Keys: asked[m.PlaceSpan]", "Keys: asked[split.PlaceSpan(m.Position())]", manyDrawn},
+	{1, "drawn: tell the keys of another morsel", fill, "Keys: asked[m.Span]", otherKeys, manyDrawn},
 	{1, "drawn: end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", manyDrawn},
 	{1, "drawn: lose one saved flag", flags, "t.Matched.Set(numbers...)", "t.Matched.Set(numbers[min(len(numbers), 1):]...)", drawn},
 	{1, "drawn: set one flag that was not saved", flags, "flags[bucket][bit/8]>>(bit%8)&1 != 0", "(bit+bucket == 0 || flags[bucket][bit/8]>>(bit%8)&1 != 0)", drawn},

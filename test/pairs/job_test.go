@@ -96,11 +96,6 @@ func texts(n int) (all []string) {
 // shape gives a job the tables and the settings that its aim needs. Some paths also take a rank's word: see faults.force.
 func (j *job) shape(r *rand.Rand) {
 	switch j.aim {
-	case spreading: // Matches cluster, in a table with rows enough for each rank.
-		j.isSQL, j.plan, j.ranks, j.large.rows, j.large.groupRows = false, join.PlanLookup, 4, 1<<17, oneOf(r, 2048, 4096, 8192)
-		j.largeIsLeft = j.largeIsLeft || j.how == semi || j.how == anti
-		keys := 256 * (32*(1+r.IntN(2)) + r.IntN(3) - 1)
-		j.large.key, j.small.key, j.small.rows = "id // 4", fmt.Sprint("id // 2 + ", oneOf(r, -100, 1<<15-keys)), 2*(keys+100)
 	case earlyGrouping: // Millions of rows have few keys.
 		if j.how == "" {
 			j.how = oneOf(r, inner, left, right)

@@ -118,8 +118,6 @@ func mark[K comparable](set map[K]bool, key K, is bool) {
 
 // begin notes what a rank is about to run.
 func (p *probes) begin(r *lockstep.Round) *step {
-	var share plan.Share
-	must(0, share.Decode(r.Share()))
 	task := taskOf(r.Common())
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -133,9 +131,6 @@ func (p *probes) begin(r *lockstep.Round) *step {
 	mark(s.recoveries, resized, s.ranks != r.Ranks() || s.memory != r.Memory())
 	mark(s.recoveries, telling, has(task, plan.Telling))
 	mark(s.recoveries, leftover, task.CatchesUp || slices.ContainsFunc(task.Work, func(w plan.Work) bool { return w.Again != nil }))
-	for _, m := range slices.Concat(share.Morsels...) {
-		mark(s.paths, spreading, len(m.Pieces) > 0 && m.Pieces[0].From != m.From)
-	}
 	s.scans, s.shuffles = s.scans || has(task, plan.Scanning), s.shuffles || has(task, plan.Loading)
 	mark(s.paths, fallBack, s.scans && s.shuffles)
 	p.readQuery(s, &task.Query)

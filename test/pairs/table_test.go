@@ -26,7 +26,6 @@ const (
 type path string
 
 const (
-	spreading     path = "spreading"
 	earlyGrouping path = "early grouping"
 	sifting       path = "sifting"
 	mirroring     path = "mirroring"
@@ -54,7 +53,7 @@ const (
 var (
 	joins      = []kind{inner, left, right, full, semi, anti}
 	kinds      = append(slices.Clone(joins), groups, sorts)
-	paths      = []path{spreading, earlyGrouping, sifting, mirroring, slabs, copiedChunks, heavyKeys, broadcast, spill, fallBack}
+	paths      = []path{earlyGrouping, sifting, mirroring, slabs, copiedChunks, heavyKeys, broadcast, spill, fallBack}
 	recoveries = []recovery{secondCopy, leftover, telling, remadeMorsel, rollback, newPlan, resized}
 )
 

@@ -146,7 +146,7 @@ type pass struct {
 
 // coverage is the probe rows that the saved rounds of one epoch have done.
 type coverage struct {
-	// done has them by file, and by their numbers in it. Where matches cluster, a lookup and a shuffle number the table's differently.
+	// done has them by file, and by their numbers in it.
 	done map[string][]span
 	// numbered has them by the action that did them, and by its numbers.
 	numbered map[string][]span

@@ -12,7 +12,7 @@ import (
 
 // A Morsel is a plan.Morsel on its way through a stage.
 type Morsel struct {
-	split.PlaceSpan
+	split.Span
 	// Memory is one memory.Reservation for the source and all operators, so that a morsel never waits for what it holds itself.
 	// It is released when the sink has taken the morsel or it is given up. Use it only within Open or Apply.
 	// Only there may one wait for memory, since earlier morsels then go on and free theirs.

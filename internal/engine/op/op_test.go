@@ -404,15 +404,15 @@ func TestAMorselThatIsGivenUpMakesRoomForTheNext(t *testing.T) {
 	first, second := pieces[0], pieces[0]
 	first.To, second.From = 4000, 4000
 	fetcher := &scan.Fetcher{Room: first.Bytes}
-	spans := []split.PlaceSpan{split.PlaceSpan(first.Span), split.PlaceSpan(second.Span)}
-	source.Add(t.Context(), fetcher, plan.Morsel{PlaceSpan: spans[0], Pieces: []scan.Piece{first}})
-	source.Add(t.Context(), fetcher, plan.Morsel{PlaceSpan: spans[1], Pieces: []scan.Piece{second}})
+	spans := []split.Span{first.Span, second.Span}
+	source.Add(t.Context(), fetcher, plan.Morsel{Span: spans[0], Pieces: []scan.Piece{first}})
+	source.Add(t.Context(), fetcher, plan.Morsel{Span: spans[1], Pieces: []scan.Piece{second}})
 	t.Cleanup(fetcher.Start())
 	ctx, giveUp := context.WithCancel(t.Context())
 	stop := op.Consumer{Take: func(op.Batch) error { return io.ErrShortWrite }}
-	if err := must(source.Open(ctx, op.Morsel{PlaceSpan: spans[0]})).Read(ctx, op.Want{}, stop, stop); !errors.Is(err, io.ErrShortWrite) {
+	if err := must(source.Open(ctx, op.Morsel{Span: spans[0]})).Read(ctx, op.Want{}, stop, stop); !errors.Is(err, io.ErrShortWrite) {
 		t.Errorf("a consumer's error became %v", err)
 	}
 	giveUp()
-	same(t, collect(t, must(source.Open(t.Context(), op.Morsel{PlaceSpan: spans[1]})), 1), probe[4000:])
+	same(t, collect(t, must(source.Open(t.Context(), op.Morsel{Span: spans[1]})), 1), probe[4000:])
 }

@@ -114,9 +114,9 @@ type Share struct {
 	Footprint float64 `json:",omitempty"`
 }
 
-// A Morsel is some rows of a table, which may be none. Their places identify it, in every round and every kind of Work.
+// A Morsel is some rows of a table, which may be none. Their numbers identify it, in every round and every kind of Work.
 type Morsel struct {
-	split.PlaceSpan
+	split.Span
 	Pieces []Piece `json:",omitempty"`
 	// Stay is the partition for its rows that may go to any. It is the same whoever makes the morsel.
 	Stay int `json:",omitempty"`
@@ -124,20 +124,20 @@ type Morsel struct {
 	Asked uint64 `json:",omitempty"`
 }
 
-// Tag returns a hash of the fact that some places are the nth morsel of a rank's share.
-func Tag(rank, n int, morsel split.PlaceSpan) (tag uint64) {
+// Tag returns a hash of the fact that some rows are the nth morsel of a rank's share.
+func Tag(rank, n int, morsel split.Span) (tag uint64) {
 	for _, number := range [...]int64{int64(rank), int64(n), morsel.From, morsel.To} {
 		tag = xxh3.HashSeed(nil, tag+uint64(number))
 	}
 	return tag
 }
 
-// Position returns where the rows that a Scanning makes of it belong: where they are in the table, whatever their places.
+// Position returns where the rows that a Scanning makes of it belong: where they are in the table.
 func (m *Morsel) Position() split.PositionSpan {
 	if len(m.Pieces) == 0 {
 		return split.PositionSpan{}
 	}
-	return split.PositionSpan{From: m.Pieces[0].From, To: m.Pieces[len(m.Pieces)-1].To}
+	return split.PositionSpan(m.Span)
 }
 
 // A Piece is rows of one file.

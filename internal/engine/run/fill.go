@@ -79,7 +79,7 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 		Bytes: cmp.Or(w.Expected, float64(w.Rows)) * f.sets[w.Set].RowBytes,
 		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Wave: z.LargestWave(), Compress: z.Compress},
 	}
-	var asked map[split.PlaceSpan]*key.Keys
+	var asked map[split.Span]*key.Keys
 	if w.Action == plan.Telling {
 		if fill.Name, fill.Set, fill.KeysOnly, fill.Unasked, fill.Progress = "keys", stage.links[0].keyed, true, false, nil; f.asked != nil {
 			asked = f.asked.byMorsel
@@ -113,7 +113,7 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 			}
 		}
 		m := share.Morsels[f.at][n]
-		return shuffle.Morsel{PlaceSpan: m.PlaceSpan, Stay: m.Stay, Keys: asked[m.PlaceSpan], Asked: m.Asked, Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
+		return shuffle.Morsel{Span: m.Span, Stay: m.Stay, Keys: asked[m.Span], Asked: m.Asked, Open: func(ctx context.Context, unasked bool) (op.Rows, error) {
 			switch unasked = unasked && f.ahead != nil; {
 			case !copies:
 				return f.open(ctx, m, unasked)
@@ -134,7 +134,7 @@ func (f *feed) open(ctx context.Context, m plan.Morsel, isAhead bool) (op.Rows, 
 	operators, err := f.operators(ctx)
 	rows := f.source.Rows(m.Pieces)
 	if err == nil && isAhead {
-		rows, err = f.source.Open(ctx, op.Morsel{PlaceSpan: m.PlaceSpan})
+		rows, err = f.source.Open(ctx, op.Morsel{Span: m.Span})
 	}
 	if err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func (f *feed) operators(ctx context.Context) (pipe, error) {
 		unread, release := context.WithCancel(ctx)
 		defer release()
 		for _, m := range f.ahead { // Later downloads wait for their room.
-			_, _ = f.source.Open(unread, op.Morsel{PlaceSpan: m.PlaceSpan})
+			_, _ = f.source.Open(unread, op.Morsel{Span: m.Span})
 		}
 	})
 	return nil, shuffle.ErrRefused
@@ -183,15 +183,15 @@ func (s *step) advancing(own []plan.Morsel) func(rows int64) {
 // have set are lost, the next round can tell them without reading the table again.
 type askedKeys struct {
 	room     int
-	byMorsel map[split.PlaceSpan]*key.Keys
+	byMorsel map[split.Span]*key.Keys
 }
 
 // newAskedKeys takes a small part of the memory for a shuffle's pieces, of which a lookup has few.
 func newAskedKeys(memory int64) *askedKeys {
-	return &askedKeys{int(memory / 64), map[split.PlaceSpan]*key.Keys{}}
+	return &askedKeys{int(memory / 64), map[split.Span]*key.Keys{}}
 }
 
-func (a *askedKeys) keep(morsel split.PlaceSpan, keys *key.Keys) {
+func (a *askedKeys) keep(morsel split.Span, keys *key.Keys) {
 	if a.room -= 8*cap(keys.Hashes) + cap(keys.Null) + 2*keys.Size(); a.room >= 0 {
 		a.byMorsel[morsel] = keys
 	}

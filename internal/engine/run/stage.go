@@ -104,7 +104,7 @@ type flight struct {
 // fly takes a morsel through a leg. The first opens it.
 func (s *Stage) fly(f *flight, leg Leg) error {
 	f.held = append(f.held, leg.Memory.Reserve())
-	m, err := op.Morsel{PlaceSpan: f.morsel.PlaceSpan, Memory: f.held[len(f.held)-1]}, f.ctx.Err()
+	m, err := op.Morsel{Span: f.morsel.Span, Memory: f.held[len(f.held)-1]}, f.ctx.Err()
 	if err == nil && len(f.held) == 1 {
 		f.rows, err = s.Source.Open(f.ctx, m)
 	}

@@ -55,7 +55,7 @@ func stage(visit func(place string, morsel int64, in traced) error) *Stage {
 
 func spans(n int64) (all []plan.Morsel) {
 	for i := range n {
-		all = append(all, plan.Morsel{PlaceSpan: split.PlaceSpan{From: i, To: i + 1}, Pieces: []plan.Piece{{Span: split.Span{From: i, To: i + 1}}}})
+		all = append(all, plan.Morsel{Span: split.Span{From: i, To: i + 1}, Pieces: []plan.Piece{{Span: split.Span{From: i, To: i + 1}}}})
 	}
 	return all
 }

@@ -212,8 +212,8 @@ func (w *world) deal(task *plan.Task) []plan.Share {
 		for i, n := int64(0), int64(waves*present.Len()); i < n; i++ {
 			rank := slices.Collect(present.All)[i/waves]
 			piece.Span = split.Span{From: work.Rows * i / n, To: work.Rows * (i + 1) / n}
-			work.Tags += plan.Tag(rank, len(shares[rank].Morsels[at]), split.PlaceSpan(piece.Span))
-			shares[rank].Morsels[at] = append(shares[rank].Morsels[at], plan.Morsel{PlaceSpan: split.PlaceSpan(piece.Span), Pieces: []plan.Piece{piece}, Stay: rank})
+			work.Tags += plan.Tag(rank, len(shares[rank].Morsels[at]), piece.Span)
+			shares[rank].Morsels[at] = append(shares[rank].Morsels[at], plan.Morsel{Span: piece.Span, Pieces: []plan.Piece{piece}, Stay: rank})
 		}
 	}
 	for id, set := range task.Query.Sets {

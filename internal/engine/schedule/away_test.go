@@ -12,7 +12,7 @@ import (
 func TestALateRankReturnsOnlyForARoundInWhichAllHaveWork(t *testing.T) {
 	for _, open := range []*Pass{nil, {}} {
 		p := Progress{Away: plan.Below(1), Late: map[int]Rest{0: {Times: 1}}}
-		p.Tables[skew.Probe] = Table{Splits: []split.PlaceSpan{{To: 1}}, Open: open}
+		p.Tables[skew.Probe] = Table{Splits: []split.Span{{To: 1}}, Open: open}
 		if away := p.away(Attendance{Ranks: 4}); away.Has(0) != (open != nil) {
 			t.Errorf("with the open pass %v, the ranks %v are away", open, away)
 		}

@@ -26,7 +26,7 @@ type Order struct {
 	Reads [2]bool
 	Parts int
 	// Morsels cuts a rank's slice of a table. Empty ones are dropped, unless the ranks go InStep through the probe table's.
-	Morsels func(side skew.Side, slice split.PlaceSpan) []split.PlaceSpan
+	Morsels func(side skew.Side, slice split.Span) []split.Span
 	InStep  bool
 	Shuffle bool
 	Sizes   plan.Sizes
@@ -34,7 +34,7 @@ type Order struct {
 
 // A Morsel is a plan.Morsel with its first Maker. If the job has fewer ranks by now, that wraps around.
 type Morsel struct {
-	split.PlaceSpan
+	split.Span
 	Maker, Stay int
 	Asked       uint64
 }
@@ -95,10 +95,10 @@ func (r *Round) Waves() (waves int, rows int64) {
 }
 
 // Slices returns, by rank, what the round last dealt takes off the splits of a table.
-func (p *Progress) Slices(side skew.Side) (heads []split.PlaceSpan) {
+func (p *Progress) Slices(side skew.Side) (heads []split.Span) {
 	for rank, rows := range p.Dealt.Rows[side] {
 		from := p.Tables[side].Splits[rank].From
-		heads = append(heads, split.PlaceSpan{From: from, To: from + rows})
+		heads = append(heads, split.Span{From: from, To: from + rows})
 	}
 	return heads
 }
@@ -215,7 +215,7 @@ func (d *dealer) cut(side skew.Side, keepEmpty bool) (morsels []Morsel) {
 		stay := (2*rank + 1) * d.Set.Buckets / place.Cut / (2 * d.Ranks)
 		for _, span := range d.Morsels(side, slice) {
 			if span.Rows() > 0 || keepEmpty {
-				morsels = append(morsels, Morsel{PlaceSpan: span, Maker: rank, Stay: stay})
+				morsels = append(morsels, Morsel{Span: span, Maker: rank, Stay: stay})
 			}
 		}
 	}
@@ -229,8 +229,8 @@ func (d *dealer) add(work plan.Work, morsels []Morsel) {
 	}
 	for _, m := range morsels {
 		own := &d.shares[m.Maker%d.Ranks].Morsels[at]
-		*own = append(*own, plan.Morsel{PlaceSpan: m.PlaceSpan, Stay: m.Stay, Asked: m.Asked})
-		work.Tags += plan.Tag(m.Maker%d.Ranks, len(*own)-1, m.PlaceSpan)
+		*own = append(*own, plan.Morsel{Span: m.Span, Stay: m.Stay, Asked: m.Asked})
+		work.Tags += plan.Tag(m.Maker%d.Ranks, len(*own)-1, m.Span)
 	}
 	for rank, share := range d.shares {
 		for n := range share.Morsels[at] {
@@ -250,7 +250,7 @@ func (p *Progress) DealSample(s Stages, small bool) ([]plan.Work, []plan.Share) 
 	for side, stage := range [2]int{skew.Build: s.Fill, skew.Probe: s.Lookup} {
 		var morsels []Morsel
 		for rank := range plan.Below(p.Ranks).Without(p.Away).All {
-			morsels = append(morsels, Morsel{PlaceSpan: p.Tables[side].Splits[rank], Maker: rank, Stay: rank})
+			morsels = append(morsels, Morsel{Span: p.Tables[side].Splits[rank], Maker: rank, Stay: rank})
 		}
 		d.add(plan.Work{Action: plan.Sampling, Stage: stage, Set: s.Held, Small: small}, morsels)
 	}

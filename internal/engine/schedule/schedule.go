@@ -176,7 +176,7 @@ func (p *Progress) Finished() bool {
 func (p *Progress) Check(tables [2]plan.Table) error {
 	for side, t := range p.Tables {
 		switch rows, url := tables[side].Rows, tables[side].URL; {
-		case rows > 0 && !slices.Equal(t.Covered, []split.PlaceSpan{{To: rows}}):
+		case rows > 0 && !slices.Equal(t.Covered, []split.Span{{To: rows}}):
 			return fmt.Errorf("the saved rounds do not cover all %d rows of %s", rows, url)
 		case t.Outcomes.Rows() != rows && !p.Shape.Uncounted[side]:
 			return fmt.Errorf("%d rows were found to have a partner or none, but %s has %d", t.Outcomes.Rows(), url, rows)

@@ -45,11 +45,11 @@ type object map[int]uint64
 // groups is a table of up to 63 rows.
 type groups []split.Group
 
-func (g groups) Offsets() *split.PlaceOffsets   { return split.NewPlaceOffsets(g) }
-func (g groups) Splits(n int) []split.PlaceSpan { return g.Offsets().Divide(g.all(), n, split.Slack) }
-func (g groups) all() split.PlaceSpan           { return g.Offsets().All() }
+func (g groups) Offsets() *split.Offsets   { return split.NewOffsets(g) }
+func (g groups) Splits(n int) []split.Span { return g.Offsets().Divide(g.all(), n, split.Slack) }
+func (g groups) all() split.Span           { return g.Offsets().All() }
 
-func bitsOf(s split.PlaceSpan) uint64 { return 1<<s.To - 1<<s.From }
+func bitsOf(s split.Span) uint64 { return 1<<s.To - 1<<s.From }
 
 var stages = Stages{Fill: 0, Lookup: 1, Decide: 2, Send: 3, Join: 4, Held: 0, Passing: 1}
 
@@ -98,7 +98,7 @@ func (w *world) deal() ([]plan.Work, []plan.Share) {
 		o.Parts = 1 + w.IntN(3)
 		o.Reads[skew.Probe] = !o.Reads[skew.Build] || w.IntN(2) == 0
 	}
-	o.Morsels = func(side skew.Side, s split.PlaceSpan) []split.PlaceSpan {
+	o.Morsels = func(side skew.Side, s split.Span) []split.Span {
 		return w.tables[side].Offsets().Divide(s, 1+w.IntN(3), NearestEdge)
 	}
 	work, shares := w.p.Deal(o)
@@ -214,9 +214,9 @@ func (s *step) fetch(at int, buckets plan.Ranges, into object, times map[[2]int]
 	for maker, share := range s.shares {
 		for _, m := range share.Morsels[at][:s.work[at].Morsels(maker)] {
 			for bucket := range buckets.All {
-				into[bucket] |= bitsOf(m.PlaceSpan)
+				into[bucket] |= bitsOf(m.Span)
 				c.Received += m.Rows()
-				countRows(times, bucket, m.PlaceSpan)
+				countRows(times, bucket, m.Span)
 			}
 			if buckets.Has(m.Stay * place.Cut) {
 				c.Add(plan.Count{Read: m.Rows(), Sent: m.Rows() * int64(s.p.Set.Buckets)})
@@ -226,7 +226,7 @@ func (s *step) fetch(at int, buckets plan.Ranges, into object, times map[[2]int]
 	return c
 }
 
-func countRows(times map[[2]int]int, bucket int, rows split.PlaceSpan) {
+func countRows(times map[[2]int]int, bucket int, rows split.Span) {
 	for row := rows.From; row < rows.To; row++ {
 		times[[2]int{bucket, int(row)}]++
 	}
@@ -256,7 +256,7 @@ func (s *step) scan(at int, leaves bool) (d plan.Done) {
 		}
 		for _, m := range share.Morsels[at] {
 			for bucket := range s.buckets.All {
-				s.flags[bucket] |= bitsOf(m.PlaceSpan)
+				s.flags[bucket] |= bitsOf(m.Span)
 			}
 		}
 	}
@@ -265,10 +265,10 @@ func (s *step) scan(at int, leaves bool) (d plan.Done) {
 	}
 	for _, m := range s.shares[s.rank].Morsels[at] {
 		if m.Rows() > 0 && s.p.Away.Has(s.rank) {
-			s.Fatalf("rank %d is away, but is to write the rows %v", s.rank, m.PlaceSpan)
+			s.Fatalf("rank %d is away, but is to write the rows %v", s.rank, m.Span)
 		}
 		for bucket := range s.p.Set.Buckets {
-			countRows(s.joined, bucket, m.PlaceSpan)
+			countRows(s.joined, bucket, m.Span)
 		}
 		d.Add(plan.Count{Read: m.Rows(), Outcomes: plan.Outcomes{Matched: m.Rows()}, Made: m.Rows(), Written: m.Rows()})
 	}
@@ -414,7 +414,7 @@ func TestARankThatStaysLateIsAwayForLongerEachTime(t *testing.T) {
 	var tried []int
 	for round := range 20 {
 		p.Attend(Attendance{Ranks: 4}, [2]Source{groups{}, table})
-		p.Deal(Order{Reads: [2]bool{skew.Probe: true}, Parts: 100, Morsels: func(_ skew.Side, s split.PlaceSpan) []split.PlaceSpan { return []split.PlaceSpan{s} }})
+		p.Deal(Order{Reads: [2]bool{skew.Probe: true}, Parts: 100, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
 		var results []plan.Result
 		for _, s := range p.Slices(skew.Probe) {
 			results = append(results, plan.Result{Done: []plan.Done{{OK: true, Count: plan.Count{Read: s.Rows(), Outcomes: plan.Outcomes{Matched: s.Rows()}}}}})
@@ -435,7 +435,7 @@ func TestAPassThatIsTooLongGetsFewerRowsOrElseFewerBuckets(t *testing.T) {
 		p := &Progress{}
 		deal := func(parts int) plan.Work {
 			p.Attend(Attendance{Ranks: 2, Least: 2}, [2]Source{groups{}, groups{{Rows: 100}}})
-			work, _ := p.Deal(Order{Stages: stages, Shuffle: true, Reads: [2]bool{skew.Probe: true}, Parts: parts, Morsels: func(_ skew.Side, s split.PlaceSpan) []split.PlaceSpan { return []split.PlaceSpan{s} }})
+			work, _ := p.Deal(Order{Stages: stages, Shuffle: true, Reads: [2]bool{skew.Probe: true}, Parts: parts, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
 			return work[0]
 		}
 		deal(1)
@@ -450,7 +450,7 @@ func TestAPassThatIsTooLongGetsFewerRowsOrElseFewerBuckets(t *testing.T) {
 
 // told has the next round's Telling done by some of two ranks, and returns it. With none, the round is too long.
 func told(t *testing.T, p *Progress, by ...int) plan.Work {
-	work, _ := p.Deal(Order{Stages: stages, Reads: [2]bool{skew.Probe: true}, Parts: 1, Morsels: func(skew.Side, split.PlaceSpan) []split.PlaceSpan { return nil }})
+	work, _ := p.Deal(Order{Stages: stages, Reads: [2]bool{skew.Probe: true}, Parts: 1, Morsels: func(skew.Side, split.Span) []split.Span { return nil }})
 	if by == nil {
 		p.Overran()
 		return work[0]
@@ -470,7 +470,7 @@ func TestATellingThatIsTooLongGetsFewerMorselsAndNoneThatAllBucketsHaveHeard(t *
 	p.Attend(Attendance{Ranks: 2, Least: 2}, [2]Source{groups{}, groups{}})
 	var morsels []Morsel
 	for i := range int64(9) {
-		morsels = append(morsels, Morsel{PlaceSpan: split.PlaceSpan{From: i, To: i + 1}, Maker: int(i % 2)})
+		morsels = append(morsels, Morsel{Span: split.Span{From: i, To: i + 1}, Maker: int(i % 2)})
 	}
 	served := p.served(&p.Set)
 	p.Set.lack(served[0], morsels[:8])

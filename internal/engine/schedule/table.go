@@ -11,24 +11,24 @@ import (
 
 // A Source is where a table can be cut.
 type Source interface {
-	Offsets() *split.PlaceOffsets
+	Offsets() *split.Offsets
 	// Splits divides all of it among so many ranks.
-	Splits(n int) []split.PlaceSpan
+	Splits(n int) []split.Span
 }
 
 // A Table is how far the job has got with an input. Each of its rows is in exactly one of Splits, Left, Open and Covered.
 type Table struct {
 	// Splits has, by rank, what remains of its part. Every round takes a slice of
 	// every split, so that each round is like the whole table even if that is sorted.
-	Splits []split.PlaceSpan
+	Splits []split.Span
 	// Among is how many ranks were there when the splits were made.
 	Among int
 	// Left is what belongs to no rank. It is dealt out when the splits are done, and Leftover is set from then on.
-	Left     []split.PlaceSpan
+	Left     []split.Span
 	Leftover bool
 	// Open is a pass that some buckets still lack. No other rows of the table are dealt until they have it.
 	Open    *Pass
-	Covered []split.PlaceSpan
+	Covered []split.Span
 
 	Outcomes plan.Outcomes
 	// Rounds counts those that took slices of the splits.
@@ -48,14 +48,14 @@ func (t *Table) Done() (rows int64) {
 	return rows
 }
 
-func hasRows(spans []split.PlaceSpan) bool {
-	return slices.ContainsFunc(spans, func(s split.PlaceSpan) bool { return s.Rows() > 0 })
+func hasRows(spans []split.Span) bool {
+	return slices.ContainsFunc(spans, func(s split.Span) bool { return s.Rows() > 0 })
 }
 
 // attend leaves splits only to the ranks that are present. Those that are back were away in the last round.
 func (t *Table) attend(ranks int, present []int, back plan.Ranges) {
 	if t.Rounds == 0 {
-		t.Splits, t.Among = make([]split.PlaceSpan, ranks), len(present)
+		t.Splits, t.Among = make([]split.Span, ranks), len(present)
 		for i, s := range t.source.Splits(len(present)) {
 			t.Splits[present[i]] = s
 		}
@@ -63,7 +63,7 @@ func (t *Table) attend(ranks int, present []int, back plan.Ranges) {
 	}
 	// A rank has one range of rows, so that its file has. All splits are therefore cut anew only once there are two ranks for each.
 	anew := ranks != len(t.Splits) || len(present) >= 2*t.Among
-	kept := make([]split.PlaceSpan, ranks)
+	kept := make([]split.Span, ranks)
 	for rank, s := range t.Splits {
 		if _, here := slices.BinarySearch(present, rank); here && !anew {
 			kept[rank] = s
@@ -85,7 +85,7 @@ func (t *Table) attend(ranks int, present []int, back plan.Ranges) {
 	t.dealLeft(present)
 }
 
-func (t *Table) leave(s split.PlaceSpan) {
+func (t *Table) leave(s split.Span) {
 	if s.Rows() > 0 {
 		t.Left = append(t.Left, s)
 	}
@@ -98,7 +98,7 @@ func (t *Table) halve(present []int) (idle plan.Ranges) {
 			idle.Add(rank)
 		} else {
 			t.Splits[rank] = t.source.Offsets().Head(s, 2)
-			t.leave(split.PlaceSpan{From: t.Splits[rank].To, To: s.To})
+			t.leave(split.Span{From: t.Splits[rank].To, To: s.To})
 		}
 	}
 	return idle
@@ -110,11 +110,11 @@ func (t *Table) rejoin(rank int) {
 		return
 	}
 	rows := t.source.Offsets()
-	bySize := func(a, b split.PlaceSpan) int { return cmp.Compare(rows.Bytes(a), rows.Bytes(b)) }
+	bySize := func(a, b split.Span) int { return cmp.Compare(rows.Bytes(a), rows.Bytes(b)) }
 	largest := slices.MaxFunc(t.Left, bySize)
 	head := rows.Head(largest, int(math.Ceil(rows.Bytes(largest)/rows.Bytes(slices.MaxFunc(t.Splits, bySize)))))
-	t.Splits[rank], t.Left = head, slices.DeleteFunc(t.Left, func(s split.PlaceSpan) bool { return s == largest })
-	t.leave(split.PlaceSpan{From: head.To, To: largest.To})
+	t.Splits[rank], t.Left = head, slices.DeleteFunc(t.Left, func(s split.Span) bool { return s == largest })
+	t.leave(split.Span{From: head.To, To: largest.To})
 }
 
 // Helpers is the most ranks that one rank's rows are spread over. Each costs a
@@ -141,7 +141,7 @@ func (t *Table) dealLeft(ranks []int) {
 		}
 		helpers[largest]++
 	}
-	var parts []split.PlaceSpan
+	var parts []split.Span
 	for i, s := range spans {
 		parts = append(parts, rows.Divide(s, helpers[i], NearestEdge)...)
 	}
@@ -153,8 +153,8 @@ func (t *Table) dealLeft(ranks []int) {
 
 // slices returns the first of so many parts of each split. With wholeGroups, none ends early in a row group that is larger than itself:
 // a few rows of one can cost as much as all.
-func (t *Table) slices(parts int, wholeGroups bool) []split.PlaceSpan {
-	rows, heads := t.source.Offsets(), make([]split.PlaceSpan, len(t.Splits))
+func (t *Table) slices(parts int, wholeGroups bool) []split.Span {
+	rows, heads := t.source.Offsets(), make([]split.Span, len(t.Splits))
 	for rank, s := range t.Splits {
 		head := rows.Head(s, parts)
 		if wholeGroups && head.To < s.To {
@@ -168,7 +168,7 @@ func (t *Table) slices(parts int, wholeGroups bool) []split.PlaceSpan {
 }
 
 // advance takes some slices off the splits.
-func (t *Table) advance(heads []split.PlaceSpan) {
+func (t *Table) advance(heads []split.Span) {
 	for rank, head := range heads {
 		t.Splits[rank].From = head.To
 	}
@@ -180,7 +180,7 @@ func (t *Table) advance(heads []split.PlaceSpan) {
 // cover counts some morsels as done.
 func (t *Table) cover(morsels []Morsel) (err error) {
 	for _, m := range morsels {
-		t.Covered = append(t.Covered, m.PlaceSpan)
+		t.Covered = append(t.Covered, m.Span)
 	}
 	t.Covered, err = split.Union(t.Covered)
 	return err

@@ -23,8 +23,8 @@ type taker struct {
 	*Progress
 	results []plan.Result
 	served  []plan.Ranges
-	slices  []split.PlaceSpan // of the probe table
-	left    []Leaving         // by rank
+	slices  []split.Span // of the probe table
+	left    []Leaving    // by rank
 	// counted says that some work has.
 	counted bool
 	// These are what flags should have heard of: the morsels whose Scanning is done, and the pass that the loaded buckets have joined.

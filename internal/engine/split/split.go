@@ -16,21 +16,18 @@ type Range[N Numbering] struct{ From, To int64 }
 
 // A Numbering says what a Range counts.
 type Numbering interface {
-	byRow | byPlace | byBucket | byPosition
+	byRow | byBucket | byPosition
 }
 
 type (
 	byRow      struct{}
-	byPlace    struct{}
 	byBucket   struct{}
 	byPosition struct{}
 )
 
 type (
-	// A Span is rows, in the order in which they are stored.
+	// A Span is rows, in the order in which they are stored. It identifies a morsel.
 	Span = Range[byRow]
-	// A PlaceSpan is rows by their places in the order in which a step deals them, which may be another. It identifies a morsel.
-	PlaceSpan = Range[byPlace]
 	// A BucketSpan is buckets of a set.
 	BucketSpan = Range[byBucket]
 	// A PositionSpan says where some rows belong among the ordered files of a step.
@@ -43,15 +40,8 @@ func (s Range[N]) Rows() int64 { return s.To - s.From }
 // Group is a row group. Its bytes are taken to be spread evenly over its rows.
 type Group struct{ Rows, Bytes int64 }
 
-type (
-	// Offsets relates a table's row numbers to the bytes that come before them.
-	Offsets = OffsetsBy[byRow]
-	// PlaceOffsets does so for the rows' places.
-	PlaceOffsets = OffsetsBy[byPlace]
-)
-
-// OffsetsBy is either of those.
-type OffsetsBy[N Numbering] struct {
+// Offsets relates a table's row numbers to the bytes that come before them.
+type Offsets struct {
 	rows  []int64 // before each group, and after the last
 	bytes []float64
 }
@@ -66,14 +56,11 @@ func NewOffsets(groups []Group) *Offsets {
 	return o
 }
 
-// NewPlaceOffsets is NewOffsets for groups that are in the order in which they are dealt.
-func NewPlaceOffsets(groups []Group) *PlaceOffsets { return (*PlaceOffsets)(NewOffsets(groups)) }
-
 // All returns the span of the whole table.
-func (o *OffsetsBy[N]) All() Range[N] { return Range[N]{0, o.rows[len(o.rows)-1]} }
+func (o *Offsets) All() Span { return Span{0, o.rows[len(o.rows)-1]} }
 
 // offset returns the bytes before a row.
-func (o *OffsetsBy[N]) offset(row int64) float64 {
+func (o *Offsets) offset(row int64) float64 {
 	i, exact := slices.BinarySearch(o.rows, row)
 	if exact {
 		return o.bytes[i]
@@ -83,7 +70,7 @@ func (o *OffsetsBy[N]) offset(row int64) float64 {
 }
 
 // Bytes returns the size of a span.
-func (o *OffsetsBy[N]) Bytes(s Range[N]) float64 { return o.offset(s.To) - o.offset(s.From) }
+func (o *Offsets) Bytes(s Span) float64 { return o.offset(s.To) - o.offset(s.From) }
 
 // Slack is how far a cut moves to reach the edge of a row group, as a part of
 // the share that it ends. Both sides of a cut inside a group pay for the pages
@@ -91,7 +78,7 @@ func (o *OffsetsBy[N]) Bytes(s Range[N]) float64 { return o.offset(s.To) - o.off
 const Slack = 1.0 / 20
 
 // cut returns the row of s that has about so many bytes of s before it.
-func (o *OffsetsBy[N]) cut(s Range[N], bytes, tolerance float64) int64 {
+func (o *Offsets) cut(s Span, bytes, tolerance float64) int64 {
 	at := o.offset(s.From) + bytes
 	i := sort.SearchFloat64s(o.bytes, at)
 	if i == 0 {
@@ -111,7 +98,7 @@ func (o *OffsetsBy[N]) cut(s Range[N], bytes, tolerance float64) int64 {
 }
 
 // Head returns about the first nth of s, and at least one row if it has any.
-func (o *OffsetsBy[N]) Head(s Range[N], n int) Range[N] {
+func (o *Offsets) Head(s Span, n int) Span {
 	if n > 1 && s.Rows() > 1 {
 		bytes := o.Bytes(s) / float64(n)
 		s.To = max(o.cut(s, bytes, bytes*Slack), s.From+1)
@@ -121,20 +108,20 @@ func (o *OffsetsBy[N]) Head(s Range[N], n int) Range[N] {
 
 // Divide cuts s into n spans of about equal bytes, some of which may be empty. A cut
 // moves by up to slack times that size to reach the edge of a row group.
-func (o *OffsetsBy[N]) Divide(s Range[N], n int, slack float64) []Range[N] {
-	spans, size, from := make([]Range[N], n), o.Bytes(s)/float64(n), s.From
+func (o *Offsets) Divide(s Span, n int, slack float64) []Span {
+	spans, size, from := make([]Span, n), o.Bytes(s)/float64(n), s.From
 	for i := range n - 1 {
 		to := max(o.cut(s, float64(i+1)*size, size*slack), from)
-		spans[i], from = Range[N]{from, to}, to
+		spans[i], from = Span{from, to}, to
 	}
-	spans[n-1] = Range[N]{from, s.To}
+	spans[n-1] = Span{from, s.To}
 	return spans
 }
 
 // Group returns the number and the rows of the row group that has a row.
-func (o *OffsetsBy[N]) Group(row int64) (int, Range[N]) {
+func (o *Offsets) Group(row int64) (int, Span) {
 	i, _ := slices.BinarySearch(o.rows, row+1)
-	return i - 1, Range[N]{o.rows[i-1], o.rows[i]}
+	return i - 1, Span{o.rows[i-1], o.rows[i]}
 }
 
 // Union returns spans in order with neighbours merged, or an error if a row is

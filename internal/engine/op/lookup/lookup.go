@@ -56,7 +56,7 @@ type Config struct {
 	Filled, Held func(context.Context) error
 	Mark         func(plan.Mark)
 	// Keep, if not nil, is offered each morsel's distinct keys, which are not changed afterwards.
-	Keep func(split.PlaceSpan, *key.Keys)
+	Keep func(split.Span, *key.Keys)
 }
 
 // needsRows reports whether an answer has a key's partners, and does not just say that there are some.
@@ -145,7 +145,7 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows,
 	}
 	l.Mark(plan.MarkKeysRead)
 	if l.Keep != nil {
-		l.Keep(m.PlaceSpan, new(w.keys))
+		l.Keep(m.Span, new(w.keys))
 	}
 	w.expectAnswers()
 	if err := w.recall(ctx); err != nil {

@@ -214,7 +214,7 @@ func (x *trial) serve(ctx context.Context, l *Lookup, from int, q request) ([]by
 
 // lookUp fails unless each key comes once with each of its partners, or by itself if it has any.
 func (x *trial) lookUp(ctx context.Context, l *Lookup, keys []int64) error {
-	morsel := op.Morsel{PlaceSpan: split.PlaceSpan{To: int64(len(keys))}, Memory: memory.NewPool(l.Sizes.Lookup).Reserve()}
+	morsel := op.Morsel{Span: split.Span{To: int64(len(keys))}, Memory: memory.NewPool(l.Sizes.Lookup).Reserve()}
 	paired, err := l.Apply(ctx, morsel, rows{batchOf(keys, func(int64) int64 { return 1 })})
 	if err != nil {
 		return err

@@ -23,10 +23,10 @@ func TestALaterMorselIsFetchedOnceItIsOpenedOrItsPauseIsOver(t *testing.T) {
 			b := newBucket(t, 3)
 			b.open()
 			source, f := &Source{Table: b.table, Yield: c.yield}, &Fetcher{Room: 3 * b.size, LinkRate: rate, LinkBurst: c.burst}
-			var morsels []split.PlaceSpan
+			var morsels []split.Span
 			for _, in := range b.inputs {
-				morsels = append(morsels, split.PlaceSpan(in.Span))
-				source.Add(store.WithClient(t.Context(), b.client), f, plan.Morsel{PlaceSpan: split.PlaceSpan(in.Span), Pieces: []Piece{in.Piece}})
+				morsels = append(morsels, in.Span)
+				source.Add(store.WithClient(t.Context(), b.client), f, plan.Morsel{Span: in.Span, Pieces: []Piece{in.Piece}})
 			}
 			if t.Cleanup(f.Start()); !c.waits {
 				b.expect(0, 1, 2)
@@ -34,7 +34,7 @@ func TestALaterMorselIsFetchedOnceItIsOpenedOrItsPauseIsOver(t *testing.T) {
 			}
 			b.expect(0)
 			for n, span := range morsels[1:] {
-				if _, err := source.Open(t.Context(), op.Morsel{PlaceSpan: span}); err != nil {
+				if _, err := source.Open(t.Context(), op.Morsel{Span: span}); err != nil {
 					t.Fatal(err)
 				}
 				b.expect(n + 1)

@@ -59,7 +59,7 @@ type Source struct {
 	// Yield is the bytes of other traffic that each morsel causes. The next is fetched only after their time, unless it is opened first.
 	Yield int64
 
-	added   map[split.PlaceSpan][]*Input
+	added   map[split.Span][]*Input
 	batches op.Spares[columnar.Batch]
 }
 
@@ -69,10 +69,10 @@ func (s *Source) Add(ctx context.Context, f *Fetcher, m plan.Morsel) {
 		return
 	}
 	if s.added == nil {
-		s.added = map[split.PlaceSpan][]*Input{}
+		s.added = map[split.Span][]*Input{}
 	}
 	inputs := s.Table.Inputs(m.Pieces)
-	s.added[m.PlaceSpan] = inputs
+	s.added[m.Span] = inputs
 	if s.Yield > 0 && len(s.added) > 1 {
 		p := &pause{bytes: s.Yield}
 		p.over, p.end = context.WithCancel(context.Background())
@@ -85,10 +85,10 @@ func (s *Source) Add(ctx context.Context, f *Fetcher, m plan.Morsel) {
 
 // Open returns the rows of a morsel that was added. What was fetched for it is freed by the last reading, or when ctx ends.
 func (s *Source) Open(ctx context.Context, m op.Morsel) (op.Rows, error) {
-	inputs, added := s.added[m.PlaceSpan]
+	inputs, added := s.added[m.Span]
 	r := &rows{source: s, inputs: inputs}
 	if !added && m.Rows() > 0 {
-		return nil, fmt.Errorf("the places %d to %d are not a morsel of this scan", m.From, m.To)
+		return nil, fmt.Errorf("the rows %d to %d are not a morsel of this scan", m.From, m.To)
 	}
 	if len(r.inputs) > 0 && r.inputs[0].pause != nil {
 		r.inputs[0].pause.end()

@@ -62,7 +62,7 @@ func (s *signal) fire() {
 
 type morselName struct {
 	fill uint64
-	split.PlaceSpan
+	split.Span
 	stay int
 }
 

@@ -26,7 +26,7 @@ func (f *Filling) source(maker, n int) (*source, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &source{Morsel: m, made: f.cache.morsel(morselName{f.ID, m.PlaceSpan, m.Stay}, f.Set.Partitions)}, nil
+		return &source{Morsel: m, made: f.cache.morsel(morselName{f.ID, m.Span, m.Stay}, f.Set.Partitions)}, nil
 	}))
 	return once.(func() (*source, error))()
 }

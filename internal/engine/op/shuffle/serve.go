@@ -36,7 +36,7 @@ type head struct {
 	// Next asks for the page after it. Its Limit is the size of the next piece, or zero if that is not yet known.
 	Next   request
 	State  state
-	Morsel split.PlaceSpan
+	Morsel split.Span
 	// BareSum, in the last page, is of the bare keys that all pages have had.
 	BareSum uint64
 }
@@ -126,7 +126,7 @@ func (f *Filling) page(ctx context.Context, q request, forSelf bool) (page, erro
 	f.Start()
 	s, err := f.source(int(q.Maker), int(q.N))
 	for err == nil {
-		p.Morsel = s.PlaceSpan
+		p.Morsel = s.Span
 		var next found
 		if next, err = f.find(ctx, s, p.Next, p.Next.Piece == q.Piece); next.end {
 			p.State, p.BareSum = last, next.bareSum

@@ -59,7 +59,7 @@ type Fill struct {
 
 // A Morsel is some rows of a Fill.
 type Morsel struct {
-	split.PlaceSpan
+	split.Span
 	// Stay is the partition for rows that may go to any.
 	Stay int
 	// Keys, if not nil, are its distinct keys in the order in which they first come. A fill of KeysOnly then need not read it.
@@ -67,7 +67,7 @@ type Morsel struct {
 	// Asked is as in a plan.Morsel.
 	Asked uint64
 	// Open returns its rows, for one reading that ends with ctx. At most one call is unasked, and those come in order of morsels.
-	// They may be more or fewer than its places. ErrRefused is passed on to all who fetch them.
+	// They may be more or fewer than those of its Span. ErrRefused is passed on to all who fetch them.
 	Open func(ctx context.Context, unasked bool) (op.Rows, error)
 }
 

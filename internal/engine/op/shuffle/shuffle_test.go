@@ -254,7 +254,7 @@ func TestAMakerOfAnotherMorselThanThePlanHasIsNoticed(t *testing.T) {
 }
 
 func TestATellingOfOtherKeysThanWereAskedForIsNoticed(t *testing.T) {
-	for askedOf, want := range map[split.PlaceSpan]error{{To: 100}: nil, {To: 99}: errOtherKeys} {
+	for askedOf, want := range map[split.Span]error{{To: 100}: nil, {To: 99}: errOtherKeys} {
 		for opened := range int64(2) { // The keys are kept, or are read again.
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, 1, 1, 100, 4)
@@ -284,7 +284,7 @@ func TestATellingRemembersNoMoreKeysThanItHasRoomForWhetherItReadsThemOrNot(t *t
 				w := newWorld(t, 1, 1, distinct+100, 4)
 				copy(w.keys[distinct:], w.keys)
 				w.KeysOnly, w.batchTime, w.Sizes = true, 0, Sizes{Piece: mib, Pending: mib, Wave: wave}
-				asked, morsel := w.kept(split.PlaceSpan{To: distinct + 100}), w.Morsel
+				asked, morsel := w.kept(split.Span{To: distinct + 100}), w.Morsel
 				w.Morsel = func(ctx context.Context, maker, n int) (Morsel, error) {
 					m, err := morsel(ctx, maker, n)
 					m.Asked = asked.Sum()

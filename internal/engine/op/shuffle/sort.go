@@ -22,7 +22,7 @@ import (
 // A load is an outbox that is full, or has the last of a morsel's rows.
 type load struct {
 	*outbox
-	morsel split.PlaceSpan
+	morsel split.Span
 	stay   int // the morsel's
 	last   bool
 	// These are of the whole morsel, if it is the last.
@@ -77,7 +77,7 @@ func (f *Fill) sortMorsels(ctx context.Context, morsels []Morsel, unasked bool, 
 	stages.Go(func() error {
 		defer close(full)
 		for _, m := range morsels {
-			s.load, s.told, s.toldSum = load{outbox: s.outbox, morsel: m.PlaceSpan, stay: m.Stay}, nil, 0
+			s.load, s.told, s.toldSum = load{outbox: s.outbox, morsel: m.Span, stay: m.Stay}, nil, 0
 			if err := s.read(ctx, m, unasked); err != nil {
 				return err
 			}

@@ -25,7 +25,7 @@ func (w *world) viaStore(step func(context.Context, *lockstep.Round, *Filling, p
 		fill.Morsels = slices.Repeat([]int{len(w.ranks) / ranks}, ranks)
 		fill.Morsel = func(ctx context.Context, maker, n int) (Morsel, error) { return w.Morsel(ctx, n*ranks+maker, 0) }
 		for i := range w.ranks {
-			fill.Tags += plan.Tag(i%ranks, i/ranks, split.PlaceSpan{From: int64(i * w.morselRows), To: int64((i + 1) * w.morselRows)})
+			fill.Tags += plan.Tag(i%ranks, i/ranks, split.Span{From: int64(i * w.morselRows), To: int64((i + 1) * w.morselRows)})
 		}
 		return step(ctx, r, New(ctx, ask.New(r), NewCache(r.Memory())).Add(fill), place.Servers{Buckets: w.Set.Partitions * place.Cut, Ranks: ranks})
 	}}

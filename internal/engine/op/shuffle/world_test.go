@@ -64,7 +64,7 @@ func newWorld(t *testing.T, ranks, morsels, morselRows int, room float64) *world
 	}}
 	w.Morsel = func(_ context.Context, maker, n int) (Morsel, error) {
 		from := int64((maker*morsels + n) * morselRows)
-		span := split.PlaceSpan{From: from, To: from + int64(morselRows)}
+		span := split.Span{From: from, To: from + int64(morselRows)}
 		return Morsel{span, maker, w.kept(span), 0, func(_ context.Context, unasked bool) (op.Rows, error) { return rows{w, span, unasked}, nil }}, nil
 	}
 	for row := range ranks * morsels * morselRows {
@@ -93,7 +93,7 @@ func (w *world) batch(from, to int64) (b op.Batch) {
 }
 
 // kept returns a morsel's distinct keys for half of its makers, who must make the same pieces as those who read it.
-func (w *world) kept(morsel split.PlaceSpan) *key.Keys {
+func (w *world) kept(morsel split.Span) *key.Keys {
 	if !w.KeysOnly || w.opened.Add(1)%2 == 0 {
 		return nil
 	}
@@ -106,7 +106,7 @@ func (w *world) kept(morsel split.PlaceSpan) *key.Keys {
 
 type rows struct {
 	*world
-	split.PlaceSpan
+	split.Span
 	unasked bool
 }
 
@@ -191,7 +191,7 @@ func (w *world) begin() {
 	for maker, morsels := range w.Morsels {
 		for n := range morsels {
 			from := int64((maker*slices.Max(w.Morsels) + n) * w.morselRows)
-			w.Tags += plan.Tag(maker, n, split.PlaceSpan{From: from, To: from + int64(w.morselRows)})
+			w.Tags += plan.Tag(maker, n, split.Span{From: from, To: from + int64(w.morselRows)})
 		}
 	}
 	for _, r := range w.ranks {

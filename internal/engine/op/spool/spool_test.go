@@ -105,9 +105,9 @@ func read(ctx context.Context, wheres [][]byte, schema *columnar.Schema, part in
 	text, _ := json.Marshal(planned)
 	_ = json.Unmarshal(text, &pieces)
 	source, fetcher := &scan.Source{Table: &scan.Table{Opener: table.NewOpener(schema, new(op.Want).FieldsOf(schema))}}, scan.Fetcher{Room: 1 << 30}
-	morsel := split.PlaceSpan{To: row}
-	source.Add(ctx, &fetcher, plan.Morsel{PlaceSpan: morsel, Pieces: pieces})
-	rows, err := source.Open(ctx, op.Morsel{PlaceSpan: morsel})
+	morsel := split.Span{To: row}
+	source.Add(ctx, &fetcher, plan.Morsel{Span: morsel, Pieces: pieces})
+	rows, err := source.Open(ctx, op.Morsel{Span: morsel})
 	if err != nil || row != t.Rows {
 		return nil, fmt.Errorf("a table of %d rows has %d in its groups: %w", t.Rows, row, err)
 	}

@@ -54,7 +54,7 @@ func TestTheMainJobHasSmallWavesOnAnyLinkAndASmallerFirst(t *testing.T) {
 		p.choose()
 		share := p.Sides[skew.Probe].Splits(16)[3]
 		waves := p.morsels(skew.Probe, share, p.inWaves(p.rest(joining)))
-		if all, err := split.Union(waves); err != nil || !slices.Equal(all, []split.PlaceSpan{share}) {
+		if all, err := split.Union(waves); err != nil || !slices.Equal(all, []split.Span{share}) {
 			t.Errorf("the waves of %v are %v", share, waves)
 		}
 		if usual := waves[len(waves)/2].Rows(); float64(usual)*p.tables[skew.Probe].Stored > 1.5*largestWave || waves[0].Rows() > usual*2/3 {

@@ -44,7 +44,7 @@ func (p *step) rest(phase phase) work {
 }
 
 // mostRows returns the size of the largest span, in rows of the table's mean size.
-func (p *step) mostRows(side skew.Side, spans []split.PlaceSpan) (rows float64) {
+func (p *step) mostRows(side skew.Side, spans []split.Span) (rows float64) {
 	offsets := p.Sides[side].Offsets()
 	for _, s := range spans {
 		rows = max(rows, float64(p.Sides[side].Rows)/max(offsets.Bytes(offsets.All()), 1)*offsets.Bytes(s))

@@ -23,8 +23,6 @@ type feed struct {
 	Pilot     pilotSample
 	// WholeFiles says that its splits are its files, if those are of the right size.
 	WholeFiles bool
-	// Order is that in which its rows are dealt.
-	Order *order
 
 	table *Table
 }

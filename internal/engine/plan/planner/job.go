@@ -23,7 +23,6 @@
 //	memory.go    how a worker's memory is divided
 //	ranks.go     how many ranks there are, and must be
 //	shares.go    a table's splits, their morsels, and the requests for those
-//	spread.go    deals a table so that each rank writes as much, and density.go finds where its matches are
 //	passes.go    those that larger workers have left unfinished
 //	smaller.go   plans a round again that was too much for a worker
 //	results.go   takes in a round, also one in which something did not fit
@@ -174,9 +173,6 @@ func (j *job) next(ctx context.Context) (*lockstep.Plan, error) {
 		maps.Copy(round.Notes, j.Totals.lastNotes())
 		round.Commit = true
 		return round, nil
-	}
-	if err := p.spreadMatches(ctx); err != nil {
-		return nil, err
 	}
 	for _, t := range j.Tables { // The footers make room for the plan.
 		t.in, t.sampled = nil, pilotSample{}

@@ -39,15 +39,11 @@ type pilotSample struct {
 	Rejected float64 // by the filter
 
 	// These are for the first plan alone.
-	source  *scan.Table
-	keys    *index.Set
-	sample  *cardinality.Sample
-	common  []float64 // how often each key was drawn, of those that were leastHot times
-	windows []split.Span
-	drawn   []int32 // for each row of the windows, its key's number, index.None or rejectedRow
+	source *scan.Table
+	keys   *index.Set
+	sample *cardinality.Sample
+	common []float64 // how often each key was drawn, of those that were leastHot times
 }
-
-const rejectedRow = index.None - 1
 
 // pilotSeed is the same for all samples, so that their keys can be compared.
 var pilotSeed = rand.Uint64()
@@ -93,11 +89,7 @@ func readKeys(ctx context.Context, s *scan.Table, c *catalog, spans []split.Span
 
 // drawPilot draws scale times the usual windows.
 func drawPilot(ctx context.Context, s *scan.Table, c *catalog, scale int) (pilotSample, error) {
-	return drawWindows(ctx, s, c, pilotSpans(c.Groups, scale))
-}
-
-func drawWindows(ctx context.Context, s *scan.Table, c *catalog, windows []split.Span) (pilotSample, error) {
-	reading := readKeys(ctx, s, c, windows)
+	reading := readKeys(ctx, s, c, pilotSpans(c.Groups, scale))
 	defer reading.Close()
 	batch, format := s.KeyBatch()
 	rows := c.offsets().All().Rows()
@@ -109,9 +101,6 @@ func drawWindows(ctx context.Context, s *scan.Table, c *catalog, windows []split
 		if set.Size() < 64*plan.MiB { // which only keys of kilobytes reach
 			format.Read(batch, &keys)
 			numbers, rejected = set.Add(numbers, &keys), rejected+len(keys.Rejected)
-			for _, row := range keys.Rejected {
-				numbers[len(numbers)-batch.Rows()+int(row)] = rejectedRow
-			}
 		}
 		return nil
 	})
@@ -124,7 +113,6 @@ func drawWindows(ctx context.Context, s *scan.Table, c *catalog, windows []split
 	}
 	sample := pilotSample{Rows: float64(max(len(numbers), 1)), Distinct: float64(set.Len()), Rejected: float64(rejected)}
 	sample.source, sample.keys, sample.sample = s, set, cardinality.NewSample(numbers, set.Len(), rows)
-	sample.windows, sample.drawn = windows, numbers
 	sample.Early = float64(slices.Max(append(slices.Clip(numbers[:len(numbers)/2]), 0)) + 1)
 	sample.KeyBytes = max(8, float64(set.Keys.Size())/max(sample.Distinct, 1))
 	for _, count := range counts {

@@ -11,14 +11,11 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// Offsets relates its rows, in its Order, to their bytes.
-func (t *feed) Offsets() *split.PlaceOffsets { return t.Order.offsets(t.table.Catalog.offsets()) }
+// Offsets relates its rows to their bytes.
+func (t *feed) Offsets() *split.Offsets { return t.table.Catalog.offsets() }
 
 // Splits divides it among so many ranks.
-func (t *feed) Splits(ranks int) []split.PlaceSpan {
-	if t.Order != nil && len(t.Order.Splits) == ranks {
-		return t.Order.Splits
-	}
+func (t *feed) Splits(ranks int) []split.Span {
 	if files := t.wholeFiles(ranks); files != nil {
 		return files
 	}
@@ -35,13 +32,13 @@ const mostLarger = 1.125
 
 // wholeFiles gives each file to a rank of its own, if none is much larger than a share.
 // Half a file and half of the next would take two requests, and one more for a footer.
-func (t *feed) wholeFiles(ranks int) []split.PlaceSpan {
-	if !t.WholeFiles || t.Order != nil || len(t.table.Catalog.Files) > ranks {
+func (t *feed) wholeFiles(ranks int) []split.Span {
+	if !t.WholeFiles || len(t.table.Catalog.Files) > ranks {
 		return nil
 	}
-	rows, splits := t.Offsets(), make([]split.PlaceSpan, ranks)
+	rows, splits := t.Offsets(), make([]split.Span, ranks)
 	for i, file := range t.table.Catalog.Files {
-		if splits[i] = split.PlaceSpan(file.Span); rows.Bytes(splits[i]) > mostLarger*rows.Bytes(rows.All())/float64(ranks) {
+		if splits[i] = file.Span; rows.Bytes(splits[i]) > mostLarger*rows.Bytes(rows.All())/float64(ranks) {
 			return nil
 		}
 	}
@@ -50,13 +47,13 @@ func (t *feed) wholeFiles(ranks int) []split.PlaceSpan {
 
 // morsels cuts a rank's slice of a table. A lookup's are its waves, which are even although that cuts files.
 // A fill's have different second makers, so that many can stand in for one that is late.
-func (p *step) morsels(side skew.Side, slice split.PlaceSpan, w work) []split.PlaceSpan {
+func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 	// Each costs a request to the store, and a request and a reply for each partition.
 	const leastMorsel, leastPiece = 4 * plan.MiB, 128 * plan.KiB
 	rows, n := p.Sides[side].Offsets(), 1
 	switch {
 	case side == skew.Probe && w.plan == PlanLookup:
-		return p.Sides[side].Order.cut(p.waves(slice, w))
+		return p.waves(slice, w)
 	case side == skew.Build && p.Combines, p.viaStore(), slice.Rows() == 0:
 	default:
 		first, _ := rows.Group(slice.From)
@@ -76,7 +73,7 @@ func (p *step) wantsSmallWaves() bool {
 // waves cuts a rank's slice of the probe table into so many. The uplink waits for the first,
 // and everything else for the upload of the last, so those are cut again if they are large.
 // The halves of a file share a request.
-func (p *step) waves(slice split.PlaceSpan, w work) []split.PlaceSpan {
+func (p *step) waves(slice split.Span, w work) []split.Span {
 	const leastGroups, connectionRate = 4, 80e6
 	rows, t := p.Sides[skew.Probe].Offsets(), p.tables[skew.Probe]
 	waves, groups := rows.Divide(slice, w.waves, schedule.NearestEdge), w.waveRows()/float64(max(t.Rows, 1))*float64(len(t.Catalog.Groups))
@@ -108,7 +105,7 @@ func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 		for _, share := range shares {
 			for i := range share.Morsels[at] {
 				m, side := &share.Morsels[at][i], skew.Side(task.Query.Stages[work.Stage].Source.Scan.Table)
-				m.Pieces = p.tables[side].Catalog.piecesFor(z.PlannedFor, p.Sides[side].Order.rows(m.PlaceSpan)...)
+				m.Pieces = p.tables[side].Catalog.piecesFor(z.PlannedFor, m.Span)
 				if p.tables[side].prefetches() && (work.Action == plan.Filling || work.Action == plan.Scanning) {
 					m.Pieces = p.Sides[side].fetches(m.Pieces, z, work.Action == plan.Scanning)
 				}

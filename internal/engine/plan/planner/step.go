@@ -273,7 +273,7 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 	p.fitOpenPasses(task.Sizes)
 	task.Work, shares = p.Progress.Deal(schedule.Order{
 		Stages: p.stages(), Reads: [2]bool{p.Phase.reads(skew.Build), p.Phase.reads(skew.Probe)}, Parts: rounds,
-		Morsels: func(side skew.Side, slice split.PlaceSpan) []split.PlaceSpan { return p.morsels(side, slice, w) },
+		Morsels: func(side skew.Side, slice split.Span) []split.Span { return p.morsels(side, slice, w) },
 		InStep:  p.viaStore(), Shuffle: p.Plan == PlanShuffle, Sizes: task.Sizes,
 	})
 	task.CatchesUp = p.catchesUp()
