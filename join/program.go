@@ -6,7 +6,8 @@ import (
 	"context"
 
 	"lockstep"
-	"lockstep/internal/engine/plan/planner"
+	front "lockstep/internal/engine/front/join"
+	"lockstep/internal/engine/planner"
 	"lockstep/internal/engine/run"
 	"lockstep/internal/exactjson"
 	"lockstep/store"
@@ -18,14 +19,14 @@ var Program = lockstep.Program{
 	// A wrong answer can come from any part of Lockstep. So only the source that began a join resumes or reports it, in any executable.
 	Version: lockstep.SourceHash(),
 
-	Inputs:   planner.Inputs,
-	Ahead:    planner.Ahead,
-	Plan:     planner.Plan,
-	Replan:   planner.Replan,
-	Forecast: planner.Forecast,
+	Inputs:   front.Inputs,
+	Ahead:    front.Ahead,
+	Plan:     front.Plan,
+	Replan:   front.Replan,
+	Forecast: front.Forecast,
 	Step:     run.Step,
 
-	Spellings:         planner.Spellings,
+	Spellings:         front.Spellings,
 	Elastic:           true,
 	OnlyPlanReadsArgs: true,
 }
@@ -51,11 +52,11 @@ func withArgs(job lockstep.Job, args Args) lockstep.Job {
 
 type (
 	// Args says what to join.
-	Args = planner.Args
+	Args = front.Args
 	// Kind says which rows a join gives.
-	Kind = planner.Kind
+	Kind = front.Kind
 	// An Expectation says how many partners a row may have.
-	Expectation = planner.Expectation
+	Expectation = front.Expectation
 	// PlanKind is a way to bring matching rows together.
 	PlanKind = planner.PlanKind
 	// Compression is a choice of whether to compress rows between workers.
@@ -64,13 +65,13 @@ type (
 
 // The choices for the fields of Args. The zero values mean Inner, PlanAuto and CompressAuto.
 const (
-	Inner        = planner.Inner
-	Left         = planner.Left
-	Right        = planner.Right
-	Full         = planner.Full
-	Semi         = planner.Semi
-	Anti         = planner.Anti
-	ManyToOne    = planner.ManyToOne
+	Inner        = front.Inner
+	Left         = front.Left
+	Right        = front.Right
+	Full         = front.Full
+	Semi         = front.Semi
+	Anti         = front.Anti
+	ManyToOne    = front.ManyToOne
 	PlanAuto     = planner.PlanAuto
 	PlanShuffle  = planner.PlanShuffle
 	PlanLookup   = planner.PlanLookup

@@ -142,7 +142,7 @@ in every file, and any other has a dictionary in every file. The planner decides
 In both plans a rank fetches its rows from S3 once, in order, in *pieces* of up to about 128 MiB that take one request each. It reads column by column instead, as it needs them,
 if the table is local or only some columns are wanted, and where a row group is too large to hold or mostly another rank's. A lookup then reads the keys twice.
 
-[One cost function](../internal/engine/plan/planner/cost.go) gives a round's bytes and CPU time, from the footers and a *pilot sample* of 262,144 keys of each table, and
+[One cost function](../internal/engine/planner/cost.go) gives a round's bytes and CPU time, from the footers and a *pilot sample* of 262,144 keys of each table, and
 [a model of the platform](../internal/platform/estimate/estimate.go) turns those into seconds. The plan, the waves, the rounds, `--workers auto` and `--dry-run` all go by it.
 `--plan auto` takes the lookup unless that needs over 1.2 times the shuffle's time, or 3 times for a sorted table, and chooses again after a sampling round.
 The summary's `plan` line and the report's `notes.plan` and `notes.plan_reason` say what it chose and why. The journal has [the lookup](lookup.md) and [its waves](waves.md).
@@ -249,7 +249,7 @@ If sampling outlasts a worker's life, it is tried again with one window, and the
 
 ## Memory
 
-[The planner](../internal/engine/plan/planner/memory.go) divides the program's share of a worker's memory. [protocol.md](../docs/protocol.md#memory) says how large that
+[The planner](../internal/engine/planner/memory.go) divides the program's share of a worker's memory. [protocol.md](../docs/protocol.md#memory) says how large that
 is, and what the runtime does with the rest.
 
 | Part | Has, of that share | When it is full |
@@ -305,7 +305,7 @@ A job that has no room for one row fails with a message that says so, and the sa
 
 ## A new kind of join
 
-A kind is two methods in the planner's [`kind.go`](../internal/engine/plan/planner/kind.go): `Pairs`, whether the output has rows together with their
+A kind is two methods in the planner's [`kind.go`](../internal/engine/front/join/kind.go): `Pairs`, whether the output has rows together with their
 partners, and `Unpaired`, which rows of each table it has by themselves. A kind that those can describe, such as a right semi join, needs no
 change in a worker.
 

@@ -60,7 +60,7 @@ We had guessed that it would pay where each worker's own link is the limit, so t
 | The first two thirds | 625 Mbit/s | 4.2, 3.3, 3.3 | 2.8, 2.7, 3.7 | 8.6, 7.8 | 1.02, 1.55 |
 | Two files of 24 | 625 Mbit/s | 2.8, 2.8, 2.7 | 1.7, 2.3, 2.3 | 6.9, 5.8 | 1.13, 12.4 |
 
-The last two columns are medians. It did even the writing, but its median time was 0.4 to 1.7 s longer in each case, and it took 10 to 28% more CPU. On the slow link, most of these jobs also had a further round, both with it and without.
+The last two columns are medians. It did even the writing, but its median time was 0.4 to 1.7 s longer in each case, and it took 10 to 28% more CPU. On the slow link, all jobs with it and half of those without had more than one round.
 
 This is its own case, and a kind one for the plain plan: the output is only 38 MB, or 4. A join whose clustered matches are wide, so that uploads take most of its time, was not timed, and may be slower without it.
 Dealing out work while a round runs would serve that, and needs no second numbering.

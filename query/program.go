@@ -6,8 +6,7 @@ import (
 	"context"
 
 	"lockstep"
-	"lockstep/internal/engine/plan/planner"
-	"lockstep/internal/engine/plan/prepare"
+	front "lockstep/internal/engine/front/query"
 	"lockstep/internal/engine/run"
 	"lockstep/join"
 )
@@ -17,23 +16,23 @@ var Program = lockstep.Program{
 	Name:    "sql",
 	Version: join.Program.Version, // The two have the same plans and checkpoints.
 
-	Check:    prepare.Check,
-	Inputs:   prepare.Inputs,
-	Plan:     prepare.Plan,
-	Replan:   planner.Replan,
-	Forecast: prepare.Forecast,
+	Check:    front.Check,
+	Inputs:   front.Inputs,
+	Plan:     front.Plan,
+	Replan:   front.Replan,
+	Forecast: front.Forecast,
 	Step:     run.Step,
 
-	Spellings:         prepare.Spellings,
+	Spellings:         front.Spellings,
 	Elastic:           true,
 	OnlyPlanReadsArgs: true,
 }
 
 type (
 	// Args says what to compute: the SQL, its Tables by name, and the options that [join.Args] has too.
-	Args = prepare.Args
+	Args = front.Args
 	// A Table has a URL or a List, which are like Left and LeftList in [join.Args].
-	Table = prepare.Table
+	Table = front.Table
 )
 
 // Run is [lockstep.Run] for a query. It sets the job's Program and Args. A large job

@@ -67,7 +67,7 @@ var mutants = []mutant{
 	{1, "trust a replacement's stream", "internal/exchange/receiver.go", "case mix(s.digest, sum) != d.Digest:", "case false:", machines},
 	{1, "take a batch twice", "internal/exchange/receiver.go", "case d.Seq < s.accepted:", "case false:", machines},
 	{1, "leave out a file that was not closed", "internal/worker/checkpoint.go", `err = errors.New("the step left an output file open")`, "", api},
-	{1, "commit without covering the input", "internal/engine/plan/planner/steps.go", "p.mustRead() && err != nil", "false && err != nil", "./internal/engine/plan/planner"},
+	{1, "commit without covering the input", "internal/engine/planner/steps.go", "p.mustRead() && err != nil", "false && err != nil", "./internal/engine/planner"},
 	{1, "count a morsel twice", take, "probe.Outcomes.Add(d.Outcomes)", "probe.Outcomes.Add(d.Outcomes)\nif rank == 0 && !probe.Leftover { probe.leave(slice) }", schedule},
 	{1, "give a bucket a pass twice", deal, "work.ID, work.Buckets = pass.ID, pass.Lacking", "work.ID, work.Buckets = pass.ID, plan.Below(d.Set.Buckets)", schedule},
 	{1, "take keys that were not heard for heard", serve, "if l.hearing.lacking[asker] > 0 {", "if false {", leftover},

@@ -13,8 +13,9 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/front/join"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/plan/planner"
+	"lockstep/internal/engine/planner"
 	"lockstep/internal/exactjson"
 	"lockstep/locksteptest"
 )
@@ -64,7 +65,7 @@ func (b sabotage) program(epochs int) lockstep.Program {
 			lost = slices.DeleteFunc(slices.Clone(s.Files), func(name string) bool { return !ofRankOne.MatchString(name) })
 			b.losesReport, s.Reports[1] = false, nil
 		}
-		p, err := planner.Plan(ctx, s)
+		p, err := join.Plan(ctx, s)
 		if err != nil || p.Commit {
 			return p, err
 		}
@@ -98,8 +99,8 @@ func (b sabotage) program(epochs int) lockstep.Program {
 func (w *world) rightJoin(b sabotage, epochs int) (want []row, _ lockstep.Result, _ error) {
 	large := w.scan(20_000, func(i int64) row { return row{firstKey + i/10} })
 	small := w.scan(2500, func(i int64) row { return row{firstKey + i} })
-	w.Out, w.Args = w.TempDir(), must(json.Marshal(planner.Args{
-		Left: w.tables[0].URL, Right: w.tables[1].URL, On: []string{"n0"}, How: planner.Right, Plan: b.by, MinRounds: 2, Compress: planner.CompressOff,
+	w.Out, w.Args = w.TempDir(), must(json.Marshal(join.Args{
+		Left: w.tables[0].URL, Right: w.tables[1].URL, On: []string{"n0"}, How: join.Right, Plan: b.by, MinRounds: 2, Compress: planner.CompressOff,
 	}))
 	result, err := locksteptest.Run(w, b.program(epochs), w.Options).Wait()
 	return slices.Concat(large.rows, small.rows[2000:]), result, err

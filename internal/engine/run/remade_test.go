@@ -21,11 +21,11 @@ import (
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/front/query"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/plan/planner"
-	"lockstep/internal/engine/plan/prepare"
+	"lockstep/internal/engine/planner"
 	"lockstep/internal/engine/split"
 	"lockstep/internal/exactjson"
 	workers "lockstep/internal/worker"
@@ -33,7 +33,7 @@ import (
 )
 
 // texts writes a table with an id, a key k that is often NULL or 7, a number g below 1,000, and four strings of uneven length in large dictionaries.
-func texts(t *testing.T, rows int) prepare.Table {
+func texts(t *testing.T, rows int) query.Table {
 	const words = 4000
 	var specs []columnar.Spec
 	for _, name := range []string{"id", "k", "g"} {
@@ -59,7 +59,7 @@ func texts(t *testing.T, rows int) prepare.Table {
 		}
 	}
 	must(0, errors.Join(writer.Write(b), writer.Close(), os.WriteFile(filepath.Join(dir, "0.parquet"), file.Bytes(), 0o600)))
-	return prepare.Table{URL: dir}
+	return query.Table{URL: dir}
 }
 
 // A harvest sums up what a partition has got of a Filling: each morsel's Pieces in order, and the Rows in any.
@@ -157,7 +157,7 @@ func TestAMorselThatIsMadeAgainWithOtherMemoryCoresAndBatchesIsTheSame(t *testin
 			}
 		}
 	})
-	tables := map[string]prepare.Table{"t": texts(t, 80_000), "u": texts(t, 70_000), "few": texts(t, 1000)}
+	tables := map[string]query.Table{"t": texts(t, 80_000), "u": texts(t, 70_000), "few": texts(t, 1000)}
 	for name, sql := range map[string]string{
 		"groups":                    "SELECT k, count(*), max(a), max(" + all + ") FROM t GROUP BY k",
 		"groups after a broadcast":  "SELECT t.k, max(few.a), max(few.b), max(few.c) FROM t LEFT JOIN few ON t.g = few.id WHERE coalesce(few.g, 0) <> t.g GROUP BY t.k",
@@ -171,14 +171,14 @@ func TestAMorselThatIsMadeAgainWithOtherMemoryCoresAndBatchesIsTheSame(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			args := prepare.Args{SQL: sql, Tables: map[string]prepare.Table{}, Plan: planner.PlanShuffle}
+			args := query.Args{SQL: sql, Tables: map[string]query.Table{}, Plan: planner.PlanShuffle}
 			for _, word := range strings.FieldsFunc(sql, func(r rune) bool { return r < 'a' }) {
 				if table, ok := tables[word]; ok {
 					args.Tables[word] = table
 				}
 			}
 			next := func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-				round, err := prepare.Plan(ctx, s)
+				round, err := query.Plan(ctx, s)
 				if err != nil || round.Commit {
 					return round, err
 				}

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"lockstep"
+	"lockstep/internal/engine/front/query"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/plan/planner"
-	"lockstep/internal/engine/plan/prepare"
+	"lockstep/internal/engine/planner"
 	"lockstep/internal/exactjson"
 	"lockstep/locksteptest"
 )
@@ -20,22 +20,22 @@ import (
 // fails, and is resumed on so many smaller workers. It returns the label of the round that it resumes with.
 func (w *world) resumeWithAnOpenPass(sql string, workers int) (label string) {
 	const more, less = 8 * plan.GiB, 256 * plan.MiB
-	args := prepare.Args{SQL: sql, Tables: map[string]prepare.Table{}, Plan: planner.PlanShuffle}
+	args := query.Args{SQL: sql, Tables: map[string]query.Table{}, Plan: planner.PlanShuffle}
 	for i, t := range w.tables {
-		args.Tables[string(rune('a'+i))] = prepare.Table{URL: t.URL}
+		args.Tables[string(rune('a'+i))] = query.Table{URL: t.URL}
 	}
-	p := lockstep.Program{Name: "sql", Version: "1", Inputs: prepare.Inputs, Elastic: true}
+	p := lockstep.Program{Name: "sql", Version: "1", Inputs: query.Inputs, Elastic: true}
 	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		if s.Memory == less || len(s.Files) == 0 {
-			return prepare.Plan(ctx, s)
+			return query.Plan(ctx, s)
 		}
 		s.Reports[1] = nil
-		next := must(prepare.Plan(ctx, s))
+		next := must(query.Plan(ctx, s))
 		next.Discard = slices.DeleteFunc(s.Files, func(name string) bool { return !strings.HasPrefix(name, "part-00001-") })
 		return next, nil
 	}
 	p.Replan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		next := must(planner.Replan(ctx, s))
+		next := must(query.Replan(ctx, s))
 		label = next.Label
 		return next, nil
 	}

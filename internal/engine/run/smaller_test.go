@@ -9,9 +9,9 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/front/query"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/plan/planner"
-	"lockstep/internal/engine/plan/prepare"
+	"lockstep/internal/engine/planner"
 	"lockstep/internal/engine/skew"
 	"lockstep/internal/exactjson"
 )
@@ -23,9 +23,9 @@ func taskOf(common []byte) (task plan.Task) {
 
 // ask makes a query of the tables a, b and so on the job's argument.
 func (w *world) ask(sql string) {
-	args := prepare.Args{SQL: sql, Tables: map[string]prepare.Table{}, Plan: planner.PlanLookup}
+	args := query.Args{SQL: sql, Tables: map[string]query.Table{}, Plan: planner.PlanLookup}
 	for i, t := range w.tables {
-		args.Tables[string(rune('a'+i))] = prepare.Table{URL: t.URL}
+		args.Tables[string(rune('a'+i))] = query.Table{URL: t.URL}
 	}
 	w.Args = args.Encode()
 }
@@ -34,7 +34,7 @@ func (w *world) ask(sql string) {
 func (w *world) runOnlyWhatFits(crashes bool, isTooMuch func(*plan.Task) bool) {
 	mostReplans, replanned := map[bool]int{false: 3, true: 2}[crashes], false
 	w.runAs(lockstep.Program{Elastic: true, Plan: func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		first, err := prepare.Plan(ctx, s)
+		first, err := query.Plan(ctx, s)
 		next := first
 		for n := 0; err == nil && !next.Commit && isTooMuch(new(taskOf(next.Common))); n++ {
 			if replanned = true; n == mostReplans {
@@ -42,7 +42,7 @@ func (w *world) runOnlyWhatFits(crashes bool, isTooMuch func(*plan.Task) bool) {
 			}
 			again := *s
 			again.Round, again.Reports, again.Plan, again.Crashed = 0, nil, next.Last(), crashes
-			next = must(planner.Replan(ctx, &again))
+			next = must(query.Replan(ctx, &again))
 			next.Discard, next.DiscardAll, next.SparedRounds = first.Discard, first.DiscardAll, first.SparedRounds
 		}
 		return next, err
@@ -152,7 +152,7 @@ func TestAWorkerReadsNothingOfSavedBucketsThatCannotFit(t *testing.T) {
 			}
 			return &lockstep.Plan{Commit: true}, nil
 		}
-		next := must(prepare.Plan(ctx, s))
+		next := must(query.Plan(ctx, s))
 		task := taskOf(next.Common)
 		task.Work, task.LostLimit, task.LeftoverCost = task.Work[len(task.Work)-1:], 0, 0
 		share := plan.Share{Footprint: float64(s.Memory), Saved: []plan.Stored{{Buckets: task.Work[0].Buckets, Where: []byte("nowhere")}}}
@@ -177,7 +177,7 @@ func TestASortDrawsItsSamplesAgainIfAJoinGivesFarMoreRowsThanExpected(t *testing
 	w.ask("SELECT a.n0 AS x, b.n0 AS y FROM a JOIN a b USING (n1) ORDER BY y, x")
 	var samples float64
 	w.runAs(lockstep.Program{Elastic: true, Plan: func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		next, err := prepare.Plan(ctx, s)
+		next, err := query.Plan(ctx, s)
 		if err != nil || next.Commit {
 			return next, err
 		}

@@ -8,14 +8,15 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/front/join"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/plan/planner"
+	"lockstep/internal/engine/planner"
 	"lockstep/internal/exactjson"
 )
 
 // joinPastADeafOwner runs a join by the real planner. One rank hears no keys from the others, and they are away in the
 // next round, so it tells itself their morsels. It returns the outcomes of the smaller table's rows.
-func (w *world) joinPastADeafOwner(args planner.Args, deaf lockstep.Rank) (decided plan.Outcomes) {
+func (w *world) joinPastADeafOwner(args join.Args, deaf lockstep.Rank) (decided plan.Outcomes) {
 	args.Plan, w.Memory = planner.PlanLookup, 2*plan.GiB
 	w.Args = must(json.Marshal(args))
 	w.calling = func(ctx context.Context, r *lockstep.Round, to lockstep.Rank, request []byte) {
@@ -42,7 +43,7 @@ func (w *world) joinPastADeafOwner(args planner.Args, deaf lockstep.Rank) (decid
 				}
 			}
 		}
-		p, err := planner.Plan(ctx, s)
+		p, err := join.Plan(ctx, s)
 		if err == nil && !p.Commit { // No rank may leave its rows, however busy the machine is.
 			task = plan.Task{}
 			must(0, exactjson.Unmarshal(p.Common, &task))
@@ -60,22 +61,22 @@ func (w *world) joinPastADeafOwner(args planner.Args, deaf lockstep.Rank) (decid
 func TestLostFlagsAreToldTheKeysOfTheirOwnMorsels(t *testing.T) {
 	// Only the second half of the larger table has partners, from a first row on. So another morsel's keys would set other flags.
 	const rows, unasked = 1 << 17, 100
-	for how, c := range map[planner.Kind]struct {
+	for how, c := range map[join.Kind]struct {
 		first int64
 		deaf  lockstep.Rank
-	}{planner.Right: {rows/2 + 1024, 3}, planner.Semi: {rows/2 + 1024, 0}, planner.Anti: {rows / 2, 1}} {
+	}{join.Right: {rows/2 + 1024, 3}, join.Semi: {rows/2 + 1024, 0}, join.Anti: {rows / 2, 1}} {
 		first, paired := c.first, (rows-c.first)/4
 		t.Run(string(how), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, lockstep.ExchangeDirect)
 			large := w.scan(rows, func(i int64) row { return row{i / 4} })
 			small := w.scan(paired+unasked, func(i int64) row { return row{first/4 + i} })
-			args := planner.Args{Left: w.tables[0].URL, Right: w.tables[1].URL, On: []string{"n0"}, How: how}
+			args := join.Args{Left: w.tables[0].URL, Right: w.tables[1].URL, On: []string{"n0"}, How: how}
 			if got := w.joinPastADeafOwner(args, c.deaf); got != (plan.Outcomes{Matched: paired, Unmatched: unasked}) {
 				t.Errorf("the report and the guards are given %+v", got)
 			}
-			w.expect(map[planner.Kind][]row{
-				planner.Right: slices.Concat(large.rows[first:], small.rows[paired:]), planner.Semi: large.rows[first:], planner.Anti: large.rows[:first],
+			w.expect(map[join.Kind][]row{
+				join.Right: slices.Concat(large.rows[first:], small.rows[paired:]), join.Semi: large.rows[first:], join.Anti: large.rows[:first],
 			}[how], 0)
 		})
 	}

@@ -93,10 +93,10 @@ def join(
     right_columns: Sequence[str] | None = None,
     left_where: str | None = None,
     right_where: str | None = None,
-    # Both are off by default: see Args.Expect in internal/engine/plan/planner/args.go.
+    # Both are off by default: see Args.Expect in internal/engine/front/join/args.go.
     expect: Literal["many-to-one"] | None = None,
     min_matched: str | float | None = None,
-    # Off by default: see Args.PartitionBy in internal/engine/plan/planner/args.go.
+    # Off by default: see Args.PartitionBy in internal/engine/front/join/args.go.
     partition_by: str | Sequence[str] | None = None,
     workers: int | Literal["auto"] | None = None,
     # Off by default: see Job.Overwrite in job.go.
@@ -134,7 +134,7 @@ def sql(
     out: Out,
     mode: Mode | None = None,
     txn: str | None = None,
-    # Off by default: see Args.PartitionBy in internal/engine/plan/planner/args.go.
+    # Off by default: see Args.PartitionBy in internal/engine/front/join/args.go.
     partition_by: str | Sequence[str] | None = None,
     workers: int | Literal["auto"] | None = None,
     # Off by default: see Job.Overwrite in job.go.

@@ -1,0 +1,115 @@
+package query
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/table"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/optimize"
+	"lockstep/internal/engine/plan"
+)
+
+// A scan's sample is the first rows of some row groups. That many show how many keys a table has, up to about 100 million.
+const (
+	sampleRows   = 1 << 16
+	sampleGroups = 8
+	sampleBytes  = 256 * plan.MiB // of all scans together
+	readsAtOnce  = 64
+)
+
+// survey returns a table for each scan, without the row groups that its filter rules out, and tells the scans what those hold.
+func survey(ctx context.Context, tables map[string]*table.Table, scans []*optimize.Scan) (pruned []*table.Table, err error) {
+	var windows []func(context.Context) error
+	for _, s := range scans {
+		t := tables[s.Table].Clone()
+		for _, field := range s.Sampled {
+			if err := t.Conflict(field); err != nil {
+				return nil, err
+			}
+		}
+		if err := prune(ctx, t, s.Filter); err != nil {
+			return nil, err
+		}
+		if s.Enough > 0 {
+			t.KeepFirst(s.Enough)
+		}
+		groups, err := spread(ctx, t)
+		if err != nil {
+			return nil, err
+		}
+		pruned, s.Rows, s.FieldBytes = append(pruned, t), float64(t.Rows), fieldBytes(groups)
+		if len(s.Sampled) == 0 {
+			continue
+		}
+		s.Sample = make([]*columnar.Batch, len(groups))
+		for i, g := range groups {
+			windows = append(windows, func(ctx context.Context) error {
+				view, rows := g.view.Select(s.Sampled...), sampleRows/len(groups)
+				reader := view.Read(ctx, g.First, g.First+min(g.Rows, int64(rows)),
+					parquet.ReadOptions{BatchRows: rows, BatchBytes: sampleBytes / len(scans) / len(groups), Window: plan.MiB})
+				defer reader.Close()
+				s.Sample[i] = columnar.NewBatch(view.Schema)
+				return reader.Next(s.Sample[i])
+			})
+		}
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readsAtOnce)
+	for _, read := range windows {
+		reads.Go(func() error { return read(ctx) })
+	}
+	return pruned, reads.Wait()
+}
+
+func prune(ctx context.Context, t *table.Table, filter *expr.Expr) error {
+	if filter == nil {
+		return nil
+	}
+	pruner, err := expr.NewPruner(filter, t.Schema)
+	if err != nil {
+		return err
+	}
+	return t.Prune(ctx, func(v *parquet.View) []bool { return pruner.MayPass(len(v.File.Groups), expr.StatisticsOf(v)) })
+}
+
+type rowGroup struct {
+	parquet.Group
+	view *parquet.View
+}
+
+// spread returns the row groups that have the middle rows of some equal parts of a table.
+func spread(ctx context.Context, t *table.Table) (groups []rowGroup, _ error) {
+	middlesBefore := func(row int64) int64 { return (2*sampleGroups*row + t.Rows) / (2 * t.Rows) }
+	var row int64
+	for _, f := range t.Files {
+		for _, g := range f.Groups {
+			if row += g.Rows; middlesBefore(row) == middlesBefore(row-g.Rows) {
+				continue
+			}
+			view, err := t.Open(ctx, f.File)
+			if err != nil {
+				return nil, err
+			}
+			groups = append(groups, rowGroup{g, view})
+		}
+	}
+	return groups, nil
+}
+
+func fieldBytes(groups []rowGroup) func(field int) float64 {
+	return func(field int) float64 {
+		var rows, bytes int64
+		for _, g := range groups {
+			_, size := g.view.Select(field).Weigh(&g.Group)
+			rows, bytes = rows+g.Rows, bytes+size
+		}
+		if bytes == 0 { // A partition column is in no file.
+			return 8
+		}
+		return float64(bytes) / float64(rows)
+	}
+}

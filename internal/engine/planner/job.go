@@ -1,0 +1,257 @@
+// Package planner plans the rounds of a query, in the coordinator. Package flow cuts the query into steps, and package schedule sees to it that
+// all work counts once. The planner decides what should be fast and should fit. It reads footers and a sample of rows when a step begins,
+// and otherwise does no I/O: each plan follows from the last one and the ranks' results.
+//
+// A job is what lasts from step to step:
+//
+//	front.go     what a front end gives it, and options.go what the user may choose
+//	input.go     lists and opens the tables, and ahead.go guesses which files are read first
+//	operand.go   chooses the table that a join holds
+//	begin.go     checks a query, and expect.go refuses one that would run away
+//	table.go     what is known of a table or a spool
+//	job.go       plans each round, and says when the job is done
+//	steps.go     begins a step, and ends it or gives it up
+//	forecast.go  the steps that are yet to come
+//
+// A step plans the rounds of one flow.Step:
+//
+//	step.go      its estimates, and its next round
+//	feed.go      its build and probe table, and pilot.go their samples
+//	query.go     its stages and sets
+//	phase.go     what the next round does
+//	cost.go      what a round costs, and so which plan, how many waves and how many rounds
+//	memory.go    how a worker's memory is divided
+//	ranks.go     how many ranks there are, and must be
+//	shares.go    a table's splits, their morsels, and the requests for those
+//	passes.go    those that larger workers have left unfinished
+//	smaller.go   plans a round again that was too much for a worker
+//	results.go   takes in a round, also one in which something did not fit
+//	order.go     what a lookup tries before it spills
+package planner
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lockstep"
+	"lockstep/internal/data/listing"
+	"lockstep/internal/engine/cardinality"
+	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/exactjson"
+)
+
+// A job is all that the coordinator knows of a query between two rounds. It
+// travels in each round's plan, so any coordinator can carry on from the log. It keeps nothing that no later step needs.
+type job struct {
+	Setting setting
+	// Tables and Spools are those that are still to be read, by their numbers. A spool is the plan.Done.Where of its sinks.
+	Tables map[int]*Table
+	Spools map[int][][]byte
+	// Flow is the encoded flow. Its Step is the one of which Step plans the rounds.
+	Flow []byte
+	Step *step
+	// Mirror is the encoded Query.Mirror, until a step is given up.
+	Mirror []byte
+	// Wider is the output of a Query.Wider, in case the flow chooses that.
+	Wider output
+
+	// Reaches are the inputs' globs that go through the output's location.
+	Reaches []listing.Reach
+	Totals  totals
+	// The steps after this one will read about LaterRows, in LaterSeconds of the cost function for each label.
+	LaterRows    int64
+	LaterSeconds map[string]float64
+	// Pilots has, by spool, what the sample of the table that is spilled says of each part.
+	Pilots map[int]pilotSample
+
+	front    Front
+	flow     *flow.Query
+	expected *cardinality.Estimate // of a query that is one join, for the first plan alone
+	// plan has the notes of the next plan, and what that discards.
+	plan lockstep.Plan
+}
+
+// A setting is what all steps of a job go by.
+type setting struct {
+	Options
+	Seed    uint64
+	MaxRows int64 // unless the job says otherwise
+	// Footers is the memory that large footers take from a worker's sets.
+	Footers int64
+	Output  output
+	Ration  ration
+	// Bulky is set once a plan.Result has been.
+	Bulky bool
+
+	saved *lockstep.Saved
+	// realMemory is the workers', where saved has their ration.
+	realMemory int64
+}
+
+// output is how the job's files are written. All must agree, so nothing of it changes once a step has written any.
+type output struct {
+	Schema             []byte
+	Codec, CodecReason string
+	// Unique, Metadata and Unrounded are as in a plan.Write.
+	Unique    []int
+	Metadata  map[string]string
+	Unrounded []plan.Unrounded `json:",omitempty"`
+	// Written is the rows of the steps that are done.
+	Written int64
+}
+
+// room returns what the workers have for sets.
+func (s *setting) room() flow.Room {
+	bytes := min(plan.Budget{Footers: s.Footers}.Room(s.saved.Memory), plan.Footprint(plan.MaxPartitionRows, 0))
+	return flow.Room{Ranks: s.saved.Ranks, Bytes: bytes / margin}
+}
+
+// takeResults takes in the round just saved.
+func (j *job) takeResults(ctx context.Context) error {
+	s, p := j.Setting.saved, j.Step
+	results, err := lockstep.DecodeAll[plan.Result](s.Reports)
+	if err != nil {
+		return lockstep.Fatal(fmt.Errorf("reading the ranks' reports: %w", err))
+	}
+	j.Totals.SecondCopies.addRequests(s.Round, results)
+	if p.Phase != sampling && p.Phase != finishing && !p.catchesUp() {
+		j.plan.Notes["stages"] = stageTimes(results)
+		v := j.Totals.Speeds[p.spec.Label]
+		j.Totals.Speeds[p.spec.Label] = speed{v.Took + slices.Max(s.Took).Seconds(), v.Modelled + p.Modelled, v.Slowdown}
+	}
+	taken, err := p.take(results)
+	if err != nil {
+		return lockstep.Fatal(fmt.Errorf("round %d of the join does not add up: %w", s.Round, err))
+	}
+	j.Totals.SecondCopies.addLeft(s.Round, taken.left)
+	if taken.mismatch != nil {
+		j.Totals.Mismatches = append(j.Totals.Mismatches, fmt.Sprintf("round %d: %v", s.Round, taken.mismatch))
+	}
+	if taken.void {
+		j.plan.Discard = s.Files
+	}
+	if !taken.anew && taken.shortage == nil {
+		return nil
+	}
+	j.Totals.GivenUp++
+	if p.Progress.Written > 0 && p.writesOutput() {
+		j.plan.DiscardAll, j.plan.SparedRounds = true, p.After
+	}
+	if taken.shortage == nil {
+		p.restart()
+		return nil
+	}
+	if j.holdOtherTable(taken.shortage) {
+		return j.beginStep(ctx)
+	}
+	if err := j.flow.GiveUp(*taken.shortage, j.Setting.room()); err != nil {
+		return lockstep.Fatal(err)
+	}
+	return j.beginStep(ctx)
+}
+
+// next plans a round of the first step that has work left, or else the commit.
+func (j *job) next(ctx context.Context) (*lockstep.Plan, error) {
+	for j.Step.attend(); j.flow.Step != nil && j.Step.finished(); {
+		maps.Copy(j.plan.Notes, j.roundNotes()) // It may have had no round.
+		if err := j.endStep(ctx); err != nil {
+			return nil, err
+		}
+		if err := j.beginStep(ctx); err != nil {
+			return nil, err
+		}
+	}
+	p, round := j.Step, &j.plan
+	if j.flow.Step == nil && (j.Setting.Output.Written > 0 || p.HasEmptyFile) {
+		maps.Copy(round.Notes, j.Totals.lastNotes())
+		round.Commit = true
+		return round, nil
+	}
+	for _, t := range j.Tables { // The footers make room for the plan.
+		t.in, t.sampled = nil, pilotSample{}
+	}
+	for side := range p.Sides {
+		p.Sides[side].Pilot.source = nil
+	}
+	if err := p.planRound(round); err != nil {
+		return nil, err
+	}
+	maps.Copy(round.Notes, j.roundNotes())
+	round.MaxRows, round.Done, round.Total = j.Setting.MaxRows, j.Totals.Read+p.Progress.Done(), j.Totals.Read+p.allRows()+j.LaterRows
+	if speeds := j.Totals.Speeds; len(speeds) > 0 && len(j.LaterSeconds)+j.Totals.Steps > 0 {
+		round.Left = cmp.Or(round.Left, speeds[p.spec.Label].takes(p.effort().seconds))
+		for label, seconds := range j.LaterSeconds {
+			round.Left += speeds[label].takes(seconds)
+		}
+	}
+	return round, j.encode(round)
+}
+
+// encode gives a plan its state. The inputs' catalogs list every file and row group, so they are its Constant.
+func (j *job) encode(round *lockstep.Plan) error {
+	state, catalogs := *j, map[int]catalog{}
+	state.Tables = map[int]*Table{}
+	for number, t := range j.Tables {
+		state.Tables[number], catalogs[number] = new(*t), t.Catalog
+		state.Tables[number].Catalog = catalog{}
+	}
+	var failures [3]error
+	if last := j.Setting.saved.Plan; last != nil {
+		round.Constant = last.Constant
+	} else {
+		round.Constant, failures[0] = pack(catalogs)
+	}
+	state.Flow, failures[1] = exactjson.Marshal(j.flow) // gob would lose a pointer to zero.
+	round.State, failures[2] = pack(&state)
+	return errors.Join(failures[:]...)
+}
+
+func pack(value any) ([]byte, error) {
+	var packed bytes.Buffer
+	packer, _ := flate.NewWriter(&packed, flate.BestSpeed) // the level is valid
+	err := errors.Join(gob.NewEncoder(packer).Encode(value), packer.Close())
+	return packed.Bytes(), err
+}
+
+func unpack(packed []byte, value any) error {
+	return gob.NewDecoder(flate.NewReader(bytes.NewReader(packed))).Decode(value)
+}
+
+// resume returns the job as it was when it made the last plan, but for its ration.
+func resume(s *lockstep.Saved, leastRation int64) (*job, error) {
+	j, catalogs := newJob(s), map[int]catalog{}
+	err := errors.Join(unpack(s.Plan.State, j), unpack(s.Plan.Constant, &catalogs))
+	for number, t := range j.Tables {
+		t.Catalog = catalogs[number]
+	}
+	if err == nil {
+		err = exactjson.Unmarshal(j.Flow, &j.flow)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the last round's plan: %w", err)
+	}
+	j.Setting.Ration.Least = max(j.Setting.Ration.Least, leastRation)
+	if s.Crashed {
+		j.Setting.Ration.halve(s.Memory)
+	}
+	if j.Setting.saved = j.Setting.Ration.apply(*s); j.Setting.saved.Memory != s.Plan.Memory {
+		j.fitFooters()
+	}
+	j.link(j.Step, j.spec())
+	return j, nil
+}
+
+func newJob(s *lockstep.Saved) *job {
+	return &job{
+		Setting: setting{saved: s, realMemory: s.Memory}, Tables: map[int]*Table{}, Spools: map[int][][]byte{},
+		Totals: totals{Speeds: map[string]speed{}}, plan: lockstep.Plan{Notes: map[string]any{}},
+	}
+}

@@ -1,0 +1,33 @@
+package planner
+
+import (
+	"testing"
+
+	"lockstep/internal/engine/skew"
+)
+
+// The answers for its heavy keys fill any wave, so each round has as many waves as it may.
+func TestALookupWithManySmallWavesGetsFewerRowsAndWavesAtEachOverrun(t *testing.T) {
+	h := withFixedCosts(t, 0, 0)
+	h.change(t, func(p *step) { p.job.Plan = PlanLookup })
+	for h.plan.Label != "probe" {
+		_, err := h.next(t)
+		must(t, err)
+		h.change(t, func(p *step) {
+			p.Estimates.HeavyRows[skew.Build], p.Outgrown = p.passed(skew.Build), p.budget().Room(p.saved.Memory)
+		})
+	}
+	first := h.task().Work[0]
+	last := first
+	for range 3 {
+		must(t, h.take(front.Replan(t.Context(), &h.saved)))
+		next := h.task().Work[0]
+		if next.Rows > last.Rows*2/3 {
+			t.Errorf("a round of %d rows is tried again with %d", last.Rows, next.Rows)
+		}
+		last = next
+	}
+	if len(last.Makers) > len(first.Makers)/2 {
+		t.Errorf("the first try had %d waves, and the last has %d", len(first.Makers), len(last.Makers))
+	}
+}
