@@ -27,10 +27,10 @@ SLOW := AChangedHeaderOfTheSystem|WorkersWaitForAPlanThatTakesLonger|AThousandLa
 FOUR_CORES := -test.cpu 4 -test.parallel 4
 
 quick:
-	go test $$(go list ./... | grep -vE '^lockstep/(internal/location|join)$$') -skip '$(SLOW)' $(FOUR_CORES)
+	go test $$(go list ./... | grep -vE '^lockstep/internal/(location|engine)$$') -skip '$(SLOW)' $(FOUR_CORES)
 	go test -C test ./api -skip '$(SLOW)' $(FOUR_CORES)
 	go test -C test -count=1 ./repository
-	go test ./join -run '^TestTheOutputIsTheJoin$$' $(FOUR_CORES)
+	go test ./internal/engine -run '^TestTheOutputIsTheJoin$$' $(FOUR_CORES)
 
 # Everything that CI runs, on the cores that taskset allows. ONLY is a pattern of suites: see test/ci.
 test:

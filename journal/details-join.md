@@ -315,6 +315,6 @@ change in a worker.
 | Its columns, and which may be NULL | `planner/layout.go` |
 | Asking for it | `--how` in `cmd/lockstep/join.go`, and `How` in `python/src/lockstep/_api.py` |
 | Verifying it | `kind.go` and `layout.go` in `internal/programs/verify`, which must share no code with the join |
-| Testing it | `join/kind_test.go`, `join/tables_test.go`, `test/duck/duck.go` and `test/endtoend/kinds_test.go` |
+| Testing it | `internal/engine/kind_test.go`, `internal/engine/tables_test.go`, `test/duck/duck.go` and `test/endtoend/kinds_test.go` |
 
 A join on anything but equal keys would need a new plan, since both plans route rows by the hash of their key.

@@ -15,7 +15,7 @@ None of our own programs read a note. `State` already carries bytes to the next 
 
 Only the last leaves no silent case. It cost five such edits in our own code. A defined pointer type would have been assignable to `*Plan` both ways, but Go lets it select the same fields.
 
-**The log keeps its format.** It always had each note's JSON beside the exact copy, and the copy's fields are now ignored. `join/released_test.go` opens outputs that builds of b816a44 and 767092a9 wrote, and compares the status with what those printed, with the stored report and from the log alone.
+**The log keeps its format.** It always had each note's JSON beside the exact copy, and the copy's fields are now ignored. `internal/engine/released_test.go` opens outputs that builds of b816a44 and 767092a9 wrote, and compares the status with what those printed, with the stored report and from the log alone.
 A label that is not UTF-8 now appears escaped in the report, as a note's strings do.
 
 **Unfinished jobs of those releases are refused.** A program that moves its count from a note to `State` and keeps its `Version` would resume with an empty `State`, and so give a wrong answer.

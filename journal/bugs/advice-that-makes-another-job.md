@@ -6,6 +6,6 @@
 
 **Fix.** Advice that is given once a job has begun says that it needs `--overwrite`, and the list is complete.
 
-**Test.** The test of a partition that overflows, in join/overflow_test.go, requires the word.
+**Test.** The test of a partition that overflows, in internal/engine/overflow_test.go, requires the word.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** A plan can name the memory that it was made for, in `Plan.Memory`, and the join's plans do. The one place that opens a round has it planned again first if the workers have less. The saved rounds stay. The join does not take that for a round that was too long, and it uses up none of a round's four tries. The `Replan` of a program that does not set the field gets no new call.
 
-**Tests.** `TestAJoinThatIsResumedWithLessMemoryRunsNoRoundThatWasPlannedForMore` in `join/join_test.go`, `TestARoundThatWasPlannedForMoreMemoryIsNeverOpened` and `TestARollbackToARoundThatWasPlannedForMoreMemoryPlansItAgain` in `internal/coordinator`, and `TestARoundThatIsPlannedAgainForLessMemoryIsNotTakenForTooLong` in the planner.
+**Tests.** `TestAJoinThatIsResumedWithLessMemoryRunsNoRoundThatWasPlannedForMore` in `internal/engine/join_test.go`, `TestARoundThatWasPlannedForMoreMemoryIsNeverOpened` and `TestARollbackToARoundThatWasPlannedForMoreMemoryPlansItAgain` in `internal/coordinator`, and `TestARoundThatIsPlannedAgainForLessMemoryIsNotTakenForTooLong` in the planner.
 
 **Cost.** A field in `Plan` and in the log, and one redo in the report of such a resume. A plan that an older build logged is run as it is. What the first plan decided from the footers, such as which of them are large, is not decided again.
 

@@ -58,8 +58,8 @@ var long = []goTests{
 	{dir: "test/links", cores: 4},
 	{dir: "test/faults", cores: 4, each: true, skip: "^TestFaults$"},
 	{dir: "test/endtoend", cores: 4, each: true},
-	{dir: "join", cores: 4, race: true, each: true},
-	{dir: "join", cores: 4, run: "OfALargeJob"}, // It is too large for the race detector.
+	{dir: "internal/engine", cores: 4, race: true, each: true},
+	{dir: "internal/engine", cores: 4, run: "OfALargeJob"}, // It is too large for the race detector.
 	{dir: "test/api", cores: 2, race: true, each: true},
 	{dir: "test/cli", cores: 2, each: true},
 }

@@ -36,7 +36,7 @@ const (
 	schedule = "./internal/engine/schedule"
 	fill     = "internal/engine/run/fill.go"
 	running  = "./internal/engine/run -run TestLostFlags|MadeAgain|OpenPass"
-	leftover = "./join -run TestOthersFinish|TestMatchFlags"
+	leftover = "./internal/engine -run TestOthersFinish|TestMatchFlags"
 	api      = "-C test ./api"
 	admit    = "internal/exchange/machine.go"
 	flags    = "internal/engine/bucket/flags.go"

@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"context"
@@ -11,13 +11,14 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
 // In the round before the interruption one rank comes too late, so the new ranks inherit its rows, its buckets and its lost flags too.
 func TestAJoinIsResumedWithAnotherNumberOfWorkers(t *testing.T) {
 	const lostLimit = 200 * time.Millisecond
-	kinds := []Kind{Full, Semi, Right, Anti, Left}
+	kinds := []join.Kind{join.Full, join.Semi, join.Right, join.Anti, join.Left}
 	for p, by := range plans {
 		for stop := 1; stop <= 4; stop++ {
 			for n, ranks := range []int{1, 3, 11} {
@@ -35,14 +36,14 @@ func TestAJoinIsResumedWithAnotherNumberOfWorkers(t *testing.T) {
 						} else if r.Number() == stop-1 && r.Rank() == 1 {
 							time.Sleep(4 * lostLimit)
 						}
-						return Program.Step(ctx, r)
+						return join.Program.Step(ctx, r)
 					}
 					interrupted, err := locksteptest.Run(t, first, c.options).Wait()
 					if err == nil || len(interrupted.Rounds) != stop-1 {
 						t.Fatalf("the job saved the rounds %q, and ended with %v", labels(interrupted), err)
 					}
 					c.options.Ranks = ranks
-					if resumed := c.check(t, locksteptest.Run(t, Program, c.options)); !strings.HasPrefix(labels(resumed), labels(interrupted)) {
+					if resumed := c.check(t, locksteptest.Run(t, join.Program, c.options)); !strings.HasPrefix(labels(resumed), labels(interrupted)) {
 						t.Errorf("the rounds were %q, and are now %q", labels(interrupted), labels(resumed))
 					}
 				})

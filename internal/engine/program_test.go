@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"context"
@@ -13,45 +13,46 @@ import (
 	"lockstep"
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
+	"lockstep/join"
 	"lockstep/locksteptest"
 	"lockstep/store"
 )
 
 func TestRunJoinsWhatDryRunOnlyPlans(t *testing.T) {
 	left, right := overlapping()
-	args := Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}, How: Full}
+	args := join.Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}, How: join.Full}
 	t.Chdir(filepath.Dir(args.Left))
 	args.Left = filepath.Base(args.Left)
 	job := lockstep.Job{Out: t.TempDir(), Workers: 2, Platform: new(lockstep.InProcess)}
 
-	planned, err := DryRun(t.Context(), args, job)
+	planned, err := join.DryRun(t.Context(), args, job)
 	must(t, err)
 	if written, _ := os.ReadDir(job.Out); planned.Estimate == nil || len(written) > 0 {
 		t.Errorf("the dry run estimated %v, and wrote %v", planned.Estimate, written)
 	}
-	result, err := Run(t.Context(), args, job)
+	result, err := join.Run(t.Context(), args, job)
 	must(t, err)
-	want, _ := expected(Full, left, right)
-	if got := slices.Sorted(slices.Values(outputRows(t, job.Out, Full, left, right))); !slices.Equal(got, want) || result.RowsOut != int64(len(want)) {
+	want, _ := expected(join.Full, left, right)
+	if got := slices.Sorted(slices.Values(outputRows(t, job.Out, join.Full, left, right))); !slices.Equal(got, want) || result.RowsOut != int64(len(want)) {
 		t.Errorf("%d rows were written and %d reported, and the join has %d", len(got), result.RowsOut, len(want))
 	}
 }
 
 func TestNoLimitRefusesADryRunOfAFinishedJoin(t *testing.T) {
 	table := rowsOf(100, unique).write(t)
-	args := Args{Left: table, Right: rowsOf(100, unique).write(t), On: []string{"key"}, LeftColumns: []string{"key"}}
+	args := join.Args{Left: table, Right: rowsOf(100, unique).write(t), On: []string{"key"}, LeftColumns: []string{"key"}}
 	job := lockstep.Job{Out: t.TempDir(), Workers: 1, Platform: new(lockstep.InProcess)}
-	_, err := Run(t.Context(), args, job)
+	_, err := join.Run(t.Context(), args, job)
 	must(t, err)
 	job.MaxRows, job.MaxCost = 1, 1e-12
-	if planned, err := DryRun(t.Context(), args, job); err != nil || !planned.AlreadyFinished {
+	if planned, err := join.DryRun(t.Context(), args, job); err != nil || !planned.AlreadyFinished {
 		t.Errorf("the dry run ended with %v", err)
 	}
 }
 
 func TestRunRefusesAJoinWithoutATable(t *testing.T) {
 	job := lockstep.Job{Out: t.TempDir(), Workers: 1, Platform: new(lockstep.InProcess)}
-	if _, err := Run(t.Context(), Args{Left: rowsOf(1, unique).write(t), On: []string{"key"}}, job); !errors.Is(err, lockstep.ErrRefused) {
+	if _, err := join.Run(t.Context(), join.Args{Left: rowsOf(1, unique).write(t), On: []string{"key"}}, job); !errors.Is(err, lockstep.ErrRefused) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -63,12 +64,12 @@ func TestAJoinOfAVersionThatCouldLoseValuesIsNotTakenForThisOnes(t *testing.T) {
 func expectAnotherVersion(t *testing.T, version string) {
 	t.Helper()
 	left, right := overlapping()
-	args, _ := json.Marshal(Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}})
-	o, earlier := locksteptest.Options{Ranks: 1, Args: args, Out: t.TempDir()}, Program
+	args, _ := json.Marshal(join.Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}})
+	o, earlier := locksteptest.Options{Ranks: 1, Args: args, Out: t.TempDir()}, join.Program
 	earlier.Version = version
 	_, err := locksteptest.Run(t, earlier, o).Wait()
 	must(t, err)
-	if result, _ := locksteptest.Run(t, Program, o).Wait(); !strings.Contains(result.Reason, "another version") {
+	if result, _ := locksteptest.Run(t, join.Program, o).Wait(); !strings.Contains(result.Reason, "another version") {
 		t.Errorf("the job %s: %s", result.Status, result.Reason)
 	}
 }
@@ -81,7 +82,7 @@ func TestAJoinIsKnownByLockstepsSource(t *testing.T) {
 	expectAnotherVersion(t, "8")
 	left, right := overlapping()
 	job := lockstep.Job{Out: t.TempDir(), Workers: 1, Platform: new(lockstep.InProcess)}
-	_, err := Run(t.Context(), Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}}, job)
+	_, err := join.Run(t.Context(), join.Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}}, job)
 	must(t, err)
 	s, err := store.Open(t.Context(), job.Out)
 	must(t, err)
@@ -97,7 +98,7 @@ func TestAJoinIsKnownByLockstepsSource(t *testing.T) {
 }
 
 func TestAnotherProgramOfTheJoinsNameIsKnownByAllOfItsArguments(t *testing.T) {
-	own := lockstep.Program{Name: Program.Name, Version: "1", Step: func(context.Context, *lockstep.Round) error { return nil }}
+	own := lockstep.Program{Name: join.Program.Name, Version: "1", Step: func(context.Context, *lockstep.Round) error { return nil }}
 	o := locksteptest.Options{Ranks: 1, Args: []byte(`{"on":["key"]}`), Out: t.TempDir()}
 	_, err := locksteptest.Run(t, own, o).Wait()
 	must(t, err)
@@ -109,25 +110,25 @@ func TestAnotherProgramOfTheJoinsNameIsKnownByAllOfItsArguments(t *testing.T) {
 
 func TestAJoinThatNamesADefaultIsTheSameJobAsOneThatLeavesItOut(t *testing.T) {
 	left, right := overlapping()
-	tables := Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}}
-	command := Args{How: Inner, Plan: PlanAuto, Compress: CompressAuto}
-	for _, first := range []Args{{}, command, {Codec: "auto"}} {
+	tables := join.Args{Left: left.write(t), Right: right.write(t), On: []string{"key"}}
+	command := join.Args{How: join.Inner, Plan: join.PlanAuto, Compress: join.CompressAuto}
+	for _, first := range []join.Args{{}, command, {Codec: "auto"}} {
 		job := lockstep.Job{Out: t.TempDir(), Workers: 2, Platform: new(lockstep.InProcess)}
-		with := func(args Args) Args {
+		with := func(args join.Args) join.Args {
 			args.Left, args.Right, args.On = tables.Left, tables.Right, tables.On
 			return args
 		}
-		_, err := Run(t.Context(), with(first), job)
+		_, err := join.Run(t.Context(), with(first), job)
 		must(t, err)
 		for _, job.Workers = range []int{2, 0} {
-			for _, same := range []Args{{}, command, {Codec: "auto"}, {How: Inner}, {Plan: PlanAuto}, {Compress: CompressAuto}} {
-				if r, err := Run(t.Context(), with(same), job); err != nil || !r.AlreadyFinished {
+			for _, same := range []join.Args{{}, command, {Codec: "auto"}, {How: join.Inner}, {Plan: join.PlanAuto}, {Compress: join.CompressAuto}} {
+				if r, err := join.Run(t.Context(), with(same), job); err != nil || !r.AlreadyFinished {
 					t.Errorf("after %+v, %+v is not reported as finished: %v", first, same, err)
 				}
 			}
 		}
-		for name, other := range map[string]Args{"codec": {Codec: "zstd"}, "how": {How: Left}, "plan": {Plan: PlanShuffle}, "compress": {Compress: CompressOff}} {
-			if _, err := Run(t.Context(), with(other), job); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(err.Error(), " "+name) {
+		for name, other := range map[string]join.Args{"codec": {Codec: "zstd"}, "how": {How: join.Left}, "plan": {Plan: join.PlanShuffle}, "compress": {Compress: join.CompressOff}} {
+			if _, err := join.Run(t.Context(), with(other), job); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(err.Error(), " "+name) {
 				t.Errorf("after %+v, another %s is not refused by name: %v", first, name, err)
 			}
 		}

@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"context"
@@ -6,13 +6,14 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 )
 
 // The heirs fetch the pieces in pages, and the makers have had to drop them.
 func TestABuildOfLargeRowsIsDoneAgainForTheBucketsOfAClosedRank(t *testing.T) {
 	c, program := heavyInBytes(), around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error { return step(ctx, r) })
 	next := program.Plan
-	c.args.Plan = PlanLookup
+	c.args.Plan = join.PlanLookup
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		for rank := 0; s.Round == 2 && rank < s.Ranks; rank++ {
 			if r, _ := lockstep.Decode[plan.Result](s.Reports[rank]); r.Overflow.Any() {

@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"archive/zip"
@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/location"
 	"lockstep/internal/report/display"
 	"lockstep/internal/report/htmlreport"
+	"lockstep/join"
 	"lockstep/locksteptest"
 	"lockstep/store"
 )
@@ -110,7 +111,7 @@ func TestAReleasesFinishedJobIsReportedByItsCommand(t *testing.T) {
 		must(t, err)
 		first, err := joblog.Read(t.Context(), s, status.Job, 1)
 		must(t, err)
-		program := Program
+		program := join.Program
 		program.Inputs = func(context.Context, []byte) (inputs []lockstep.Input, _ any, _ error) {
 			for _, in := range first.Inputs[1:] {
 				inputs = append(inputs, lockstep.Input(in))
@@ -128,7 +129,7 @@ func TestAReleasesOutputCanBeOverwritten(t *testing.T) {
 	eachRelease(t, func(t *testing.T, _, dir string) {
 		for _, name := range []string{"own", "join", "unfinished"} {
 			c := trial{left: rowsOf(50, unique), right: rowsOf(20, unique), options: locksteptest.Options{Ranks: 2, Out: dir + "/" + name, Overwrite: true}}
-			c.check(t, c.start(t, Program))
+			c.check(t, c.start(t, join.Program))
 			if left, _ := fs.Glob(os.DirFS(c.options.Out), "*.txt"); len(left) > 0 {
 				t.Errorf("%s still has %v", name, left)
 			}

@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
@@ -33,7 +34,7 @@ func heavyAndUnwanted() trial {
 // madeRoom reports whether a lookup has spread the heavy key at the first try, or a shuffle has spilled it.
 // If a rank was late and has left, the first try is without its memory, so there may be a second.
 func (c trial) madeRoom(result lockstep.Result) bool {
-	if c.args.Plan == PlanLookup {
+	if c.args.Plan == join.PlanLookup {
 		tries, late := fmt.Sprint(result.Notes["builds_given_up"]), strings.Contains(fmt.Sprint(result.Notes["second_copies"]), "rows:0 what:share why:late")
 		return (tries == "1" || tries == "2" && late) && !strings.Contains(labels(result), "spill")
 	}
@@ -42,8 +43,8 @@ func (c trial) madeRoom(result lockstep.Result) bool {
 
 func TestALookupKeepsTheOrderBesideAKeyThatIsHeavyInBytes(t *testing.T) {
 	c := heavyAndUnwanted()
-	c.args.Plan = PlanLookup
-	job := c.start(t, Program)
+	c.args.Plan = join.PlanLookup
+	job := c.start(t, join.Program)
 	if result := c.check(t, job); !c.madeRoom(result) || result.Notes["order_kept"] != true {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
@@ -51,8 +52,8 @@ func TestALookupKeepsTheOrderBesideAKeyThatIsHeavyInBytes(t *testing.T) {
 }
 
 func TestAHeavyKeyIsSpreadThoughItsRankIsLateAndLeaves(t *testing.T) {
-	c, program := heavyAndUnwanted(), Program
-	c.args = Args{Plan: PlanLookup, MinRounds: 2}
+	c, program := heavyAndUnwanted(), join.Program
+	c.args = join.Args{Plan: join.PlanLookup, MinRounds: 2}
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		results, _ := lockstep.DecodeAll[plan.Result](s.Reports)
 		for rank, r := range results {
@@ -60,7 +61,7 @@ func TestAHeavyKeyIsSpreadThoughItsRankIsLateAndLeaves(t *testing.T) {
 				s.Reports[rank] = lockstep.Encode(plan.Result{Left: plan.Late})
 			}
 		}
-		return Program.Plan(ctx, s)
+		return join.Program.Plan(ctx, s)
 	}
 	job := c.start(t, program)
 	if result := c.check(t, job); !c.madeRoom(result) || !strings.HasPrefix(labels(result), "sample build probe build") {
@@ -75,8 +76,8 @@ func TestAKeyThatIsHeavyInBytesIsSpreadOrSpilled(t *testing.T) {
 			t.Run(fmt.Sprintf("by %s in %d", by, rounds), func(t *testing.T) {
 				t.Parallel()
 				c := heavyInBytes()
-				c.args = Args{Plan: by, MinRounds: rounds}
-				if result := c.check(t, c.start(t, Program)); !c.madeRoom(result) {
+				c.args = join.Args{Plan: by, MinRounds: rounds}
+				if result := c.check(t, c.start(t, join.Program)); !c.madeRoom(result) {
 					t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 				}
 			})
@@ -90,13 +91,13 @@ func TestWorkersThatAreNewInEveryBuildRoundStillFindAHeavyKey(t *testing.T) {
 	}
 }
 
-func findHeavyKeyWithNewWorkers(t *testing.T, by PlanKind) {
-	c, program, job := heavyInBytes(), Program, make(chan *locksteptest.Job, 1)
+func findHeavyKeyWithNewWorkers(t *testing.T, by join.PlanKind) {
+	c, program, job := heavyInBytes(), join.Program, make(chan *locksteptest.Job, 1)
 	c.args.Plan = by
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		told := *s
 		told.ReplayBuffer = mib // for several build rounds
-		return Program.Plan(ctx, &told)
+		return join.Program.Plan(ctx, &told)
 	}
 	var killed sync.Map
 	running := sync.OnceValue(func() *locksteptest.Job { return <-job })
@@ -104,7 +105,7 @@ func findHeavyKeyWithNewWorkers(t *testing.T, by PlanKind) {
 		var task plan.Task
 		_ = json.Unmarshal(r.Common(), &task) // The step does so too.
 		if _, done := killed.LoadOrStore([2]int{r.Number(), int(r.Rank())}, true); done || len(task.Work) > 1 || workOf(&task, plan.Filling) < 0 {
-			return Program.Step(ctx, r)
+			return join.Program.Step(ctx, r)
 		}
 		go running().Kill(r.Rank())
 		<-ctx.Done()
@@ -119,13 +120,13 @@ func findHeavyKeyWithNewWorkers(t *testing.T, by PlanKind) {
 // misled returns the join with a first round that is planned for far more memory,
 // as it is when footers understate a table.
 func misled() lockstep.Program {
-	p := Program
+	p := join.Program
 	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		told := *s
 		if s.Plan == nil {
 			told.Memory, told.ReplayBuffer = gib, 0
 		}
-		return Program.Plan(ctx, &told)
+		return join.Program.Plan(ctx, &told)
 	}
 	return p
 }
@@ -149,7 +150,7 @@ func TestATableThatIsLargerThanItsFootersSayIsSpilled(t *testing.T) {
 }
 
 func TestEveryKindOfJoinSpills(t *testing.T) {
-	for i, how := range []Kind{Inner, Left, Right, Full, Semi, Anti} {
+	for i, how := range []join.Kind{join.Inner, join.Left, join.Right, join.Full, join.Semi, join.Anti} {
 		t.Run(string(how), func(t *testing.T) {
 			t.Parallel()
 			c := tooLarge()
@@ -158,7 +159,7 @@ func TestEveryKindOfJoinSpills(t *testing.T) {
 			}
 			c.args.How, c.options.Exchange = how, []lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore}[i%2]
 			c.options.Kills = []locksteptest.Kill{{Rank: 1, Round: 1}, {Rank: 0, Round: 4}}
-			if result := c.check(t, c.start(t, Program)); !strings.HasPrefix(labels(result), "spill") {
+			if result := c.check(t, c.start(t, join.Program)); !strings.HasPrefix(labels(result), "spill") {
 				t.Errorf("the rounds were %q", labels(result))
 			}
 		})
@@ -166,10 +167,10 @@ func TestEveryKindOfJoinSpills(t *testing.T) {
 }
 
 func TestProgressCoversAllStepsAndTheStateDoesNotGrowWithThem(t *testing.T) {
-	c, program := tooLarge(), Program
+	c, program := tooLarge(), join.Program
 	var made []*lockstep.Plan
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		next, err := Program.Plan(ctx, s)
+		next, err := join.Program.Plan(ctx, s)
 		if err == nil && !next.Commit {
 			made = append(made, next)
 		}
@@ -190,8 +191,8 @@ func TestProgressCoversAllStepsAndTheStateDoesNotGrowWithThem(t *testing.T) {
 }
 
 func TestAStepThatIsGivenUpLeavesTheFilesOfThoseBeforeIt(t *testing.T) {
-	c, program, spared := tooLarge(), Program, 0
-	c.args = Args{How: Full, Plan: PlanLookup}
+	c, program, spared := tooLarge(), join.Program, 0
+	c.args = join.Args{How: join.Full, Plan: join.PlanLookup}
 	var joins []int // the epochs that have probed, once for each round
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		var task plan.Task
@@ -200,7 +201,7 @@ func TestAStepThatIsGivenUpLeavesTheFilesOfThoseBeforeIt(t *testing.T) {
 				s.Reports[0] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: 20 * mib, Memory: s.Memory}})
 			}
 		}
-		next, err := Program.Plan(ctx, s)
+		next, err := join.Program.Plan(ctx, s)
 		if err == nil && next.DiscardAll {
 			spared = next.SparedRounds
 		}
@@ -212,7 +213,7 @@ func TestAStepThatIsGivenUpLeavesTheFilesOfThoseBeforeIt(t *testing.T) {
 }
 
 func TestAnOwnerThatIsAskedForTooManyBytesIsAskedForFewer(t *testing.T) {
-	c := trial{left: rowsOf(80_000, unique), right: rowsOf(100, unique), args: Args{Plan: PlanLookup}, options: locksteptest.Options{Ranks: 2, Memory: mib}}
+	c := trial{left: rowsOf(80_000, unique), right: rowsOf(100, unique), args: join.Args{Plan: join.PlanLookup}, options: locksteptest.Options{Ranks: 2, Memory: mib}}
 	c.check(t, c.start(t, misled())) // Each asker has only one request under way.
 	c.options.Exchange = lockstep.ExchangeStore
 	if result := c.check(t, c.start(t, misled())); !strings.HasPrefix(labels(result), "join leftover") {
@@ -238,8 +239,8 @@ func TestAKillInARoundThatIsGivenUpCostsOnlyThatRanksWork(t *testing.T) {
 
 // Others have written rows by the time that anybody holds all of the heavy key's.
 func TestAHeavyKeyIsSpilledAlsoIfItsRankMissedTheBuild(t *testing.T) {
-	c, program := heavyInBytes(), Program
-	c.args.Plan, c.args.How, c.options.Memory = PlanShuffle, Full, gib
+	c, program := heavyInBytes(), join.Program
+	c.args.Plan, c.args.How, c.options.Memory = join.PlanShuffle, join.Full, gib
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		switch s.Round {
 		case 2:
@@ -247,7 +248,7 @@ func TestAHeavyKeyIsSpilledAlsoIfItsRankMissedTheBuild(t *testing.T) {
 		case 3:
 			s.Reports[0] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: gib, Memory: gib}})
 		}
-		return Program.Plan(ctx, s)
+		return join.Program.Plan(ctx, s)
 	}
 	if result := c.check(t, c.start(t, program)); !strings.HasPrefix(labels(result), "sample join leftover spill") {
 		t.Errorf("the rounds were %q", labels(result))
@@ -257,8 +258,8 @@ func TestAHeavyKeyIsSpilledAlsoIfItsRankMissedTheBuild(t *testing.T) {
 // A key whose probe rows stay where they are has a copy in each of the first workers' partitions.
 func TestABuildThatBeginsAnewOnOtherWorkersHasGridsForThose(t *testing.T) {
 	for _, ranks := range []int{9, 2} {
-		c, program := skewed(), Program
-		c.args.Plan, c.options.Out = PlanShuffle, t.TempDir()
+		c, program := skewed(), join.Program
+		c.args.Plan, c.options.Out = join.PlanShuffle, t.TempDir()
 		c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
 		c.options.Args, _ = json.Marshal(c.args)
 		program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
@@ -270,7 +271,7 @@ func TestABuildThatBeginsAnewOnOtherWorkersHasGridsForThose(t *testing.T) {
 			case s.Round == 3:
 				s.Reports[1] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: 0.9 * plan.PartitionRoom(s.Memory), Memory: s.Memory}})
 			}
-			return Program.Plan(ctx, s)
+			return join.Program.Plan(ctx, s)
 		}
 		if _, err := locksteptest.Run(t, program, c.options).Wait(); err == nil {
 			t.Fatal("the job was not stopped")

@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	library "github.com/parquet-go/parquet-go"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
@@ -28,10 +29,10 @@ func namedRows(t *testing.T, rows int, key func(row int) int, name string, numbe
 }
 
 // joinedFiles runs a join on the column key.
-func joinedFiles(t *testing.T, args Args) (files []*library.File) {
+func joinedFiles(t *testing.T, args join.Args) (files []*library.File) {
 	args.On = []string{"key"}
 	encoded, _ := json.Marshal(args)
-	job := locksteptest.Run(t, Program, locksteptest.Options{Ranks: 2, Args: encoded})
+	job := locksteptest.Run(t, join.Program, locksteptest.Options{Ranks: 2, Args: encoded})
 	_, err := job.Wait()
 	must(t, err)
 	names, err := filepath.Glob(filepath.Join(job.Out, "*.parquet"))
@@ -50,21 +51,21 @@ func TestStringsArePlainInEveryFileOrInNoneByWhetherTheOutputRepeatsThem(t *test
 	const large, small = 60_000, 20_000
 	inTurn := func(row int) int { return row % 5000 } // more than the planner looks at
 	for name, c := range map[string]struct {
-		how                        Kind
+		how                        join.Kind
 		leftKey, rightKey, numbers func(int) int
 		plain                      []string
 	}{
-		"each row comes once":          {Inner, unique, unique, unique, []string{"a", "b"}},
-		"partners repeat":              {Left, below(1000), unique, unique, []string{"a"}},
-		"a row has several partners":   {Inner, unique, below(5000), unique, []string{"b"}},
-		"a semi join repeats no row":   {Semi, below(5000), below(5000), unique, []string{"a"}},
-		"the strings repeat":           {Inner, unique, unique, below(100_000), nil},
-		"the strings come round again": {Inner, unique, unique, inTurn, nil},
+		"each row comes once":          {join.Inner, unique, unique, unique, []string{"a", "b"}},
+		"partners repeat":              {join.Left, below(1000), unique, unique, []string{"a"}},
+		"a row has several partners":   {join.Inner, unique, below(5000), unique, []string{"b"}},
+		"a semi join repeats no row":   {join.Semi, below(5000), below(5000), unique, []string{"a"}},
+		"the strings repeat":           {join.Inner, unique, unique, below(100_000), nil},
+		"the strings come round again": {join.Inner, unique, unique, inTurn, nil},
 	} {
 		left, right := namedRows(t, large, c.leftKey, "a", c.numbers), namedRows(t, small, c.rightKey, "b", c.numbers)
 		for _, plan := range plans {
 			chunks := 0
-			for _, f := range joinedFiles(t, Args{Left: left, Right: right, How: c.how, Plan: plan, MinRounds: 2}) {
+			for _, f := range joinedFiles(t, join.Args{Left: left, Right: right, How: c.how, Plan: plan, MinRounds: 2}) {
 				for _, g := range f.Metadata().RowGroups {
 					for _, chunk := range g.Columns[1:] {
 						column, isPlain := chunk.MetaData.PathInSchema[0], chunk.MetaData.DictionaryPageOffset == 0
@@ -96,7 +97,7 @@ func TestStringsThatComeRoundAgainGetADictionaryThoughTheirTableHasNone(t *testi
 		for i := range files {
 			must(t, library.WriteFile(filepath.Join(left, fmt.Sprint(i, ".parquet")), slices.Repeat(day, days/files)))
 		}
-		for _, f := range joinedFiles(t, Args{Left: left, Right: namedRows(t, 1, unique, "b", unique)}) {
+		for _, f := range joinedFiles(t, join.Args{Left: left, Right: namedRows(t, 1, unique, "b", unique)}) {
 			if f.Metadata().RowGroups[0].Columns[1].MetaData.DictionaryPageOffset == 0 {
 				t.Errorf("the names from %d files are plain", files)
 			}
@@ -105,17 +106,17 @@ func TestStringsThatComeRoundAgainGetADictionaryThoughTheirTableHasNone(t *testi
 }
 
 func TestInAnyOrderEveryKindOfLookupGivesTheSameRows(t *testing.T) {
-	for _, how := range []Kind{Inner, Left, Right, Full, Semi, Anti} {
-		c := trial{left: rowsOf(60_000, below(3000)), right: rowsOf(4000, below(4000)), args: Args{How: how, Plan: PlanLookup, AnyOrder: true, MinRounds: 2}}
+	for _, how := range []join.Kind{join.Inner, join.Left, join.Right, join.Full, join.Semi, join.Anti} {
+		c := trial{left: rowsOf(60_000, below(3000)), right: rowsOf(4000, below(4000)), args: join.Args{How: how, Plan: join.PlanLookup, AnyOrder: true, MinRounds: 2}}
 		c.left.shuffled, c.options.Ranks = true, 3
-		c.check(t, c.start(t, Program))
+		c.check(t, c.start(t, join.Program))
 	}
 }
 
 func TestInAnyOrderTheOutputIsSmallerIfKeysRepeat(t *testing.T) {
 	left, right := namedRows(t, 60_000, below(100), "a", below(1)), namedRows(t, 100, unique, "b", unique)
 	size := func(anyOrder bool) (bytes int64) {
-		for _, f := range joinedFiles(t, Args{Left: left, Right: right, Plan: PlanLookup, AnyOrder: anyOrder}) {
+		for _, f := range joinedFiles(t, join.Args{Left: left, Right: right, Plan: join.PlanLookup, AnyOrder: anyOrder}) {
 			bytes += f.Size()
 		}
 		return bytes

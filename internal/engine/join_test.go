@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"context"
@@ -18,6 +18,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
@@ -25,7 +26,7 @@ import (
 type trial struct {
 	name        string
 	left, right testTable
-	args        Args
+	args        join.Args
 	options     locksteptest.Options
 }
 
@@ -54,7 +55,7 @@ func (c trial) check(t *testing.T, job *locksteptest.Job) lockstep.Result {
 	return result
 }
 
-var plans = []PlanKind{PlanShuffle, PlanLookup}
+var plans = []join.PlanKind{join.PlanShuffle, join.PlanLookup}
 
 func unique(row int) int { return row }
 
@@ -88,10 +89,10 @@ func TestTheOutputIsTheJoin(t *testing.T) {
 		{name: "rows in no order", left: unsorted, right: small},
 		{name: "keys of two widths", left: narrow, right: small},
 		{name: "string keys", left: text, right: testTable{keys: small.keys, kind: columnar.String}},
-		{name: "many files and rounds", left: many, right: small, args: Args{MinRounds: 3, Compress: CompressOn, Codec: "zstd"}},
+		{name: "many files and rounds", left: many, right: small, args: join.Args{MinRounds: 3, Compress: join.CompressOn, Codec: "zstd"}},
 		{name: "cells of a megabyte in little memory", left: smallerCells, right: rowsOf(50, below(20)), options: locksteptest.Options{Memory: 128 * mib}},
 		{name: "cells of megabytes", left: cells, right: rowsOf(50, below(20)), options: locksteptest.Options{Memory: 256 * mib}},
-		{name: "fewer rows than ranks", left: rowsOf(2, unique), right: rowsOf(1, unique), args: Args{MinRounds: 4}},
+		{name: "fewer rows than ranks", left: rowsOf(2, unique), right: rowsOf(1, unique), args: join.Args{MinRounds: 4}},
 		{name: "no matches", left: rowsOf(50, func(row int) int { return row + 1000 }), right: small},
 		{name: "only NULL keys", left: rowsOf(50, sometimes(1, null, nil)), right: small},
 		{name: "an empty table", left: large},
@@ -102,7 +103,7 @@ func TestTheOutputIsTheJoin(t *testing.T) {
 					t.Parallel()
 					c := c
 					c.args.Plan, c.options.Ranks = by, ranks
-					c.check(t, c.start(t, Program))
+					c.check(t, c.start(t, join.Program))
 				})
 			}
 		}
@@ -116,17 +117,17 @@ func TestSkewedKeysAreSpread(t *testing.T) {
 		{name: "heavy on the left", left: rowsOf(probe, sometimes(2, 5, below(build))), right: rowsOf(build, unique)},
 		{name: "heavy on the right", left: rowsOf(probe, below(build)), right: rowsOf(build, sometimes(2, 5, unique))},
 		{name: "heavy on both sides", left: rowsOf(probe, sometimes(50, 5, below(build))), right: rowsOf(build, sometimes(50, 5, unique))},
-		{name: "heavy late", left: rowsOf(probe, late), right: rowsOf(build, unique), args: Args{MinRounds: 3}},
+		{name: "heavy late", left: rowsOf(probe, late), right: rowsOf(build, unique), args: join.Args{MinRounds: 3}},
 		{name: "many medium keys", left: rowsOf(probe, below(3*ranks)), right: rowsOf(build, unique)},
 	} {
-		for _, by := range []PlanKind{PlanShuffle, PlanAuto} {
+		for _, by := range []join.PlanKind{join.PlanShuffle, join.PlanAuto} {
 			t.Run(fmt.Sprintf("%s by %s", c.name, by), func(t *testing.T) {
 				t.Parallel()
 				c := c
 				c.args.Plan, c.options.Ranks = by, ranks
 				// For the sake of a sorted table's order, the planner puts up with uneven work.
-				c.left.shuffled, c.right.shuffled = by == PlanAuto, by == PlanAuto
-				result := c.check(t, c.start(t, Program))
+				c.left.shuffled, c.right.shuffled = by == join.PlanAuto, by == join.PlanAuto
+				result := c.check(t, c.start(t, join.Program))
 				for rank, r := range result.Ranks {
 					if share := float64(r.RowsOut) * ranks / float64(result.RowsOut); share > 1.5 {
 						t.Errorf("rank %d wrote %.2f times the mean", rank, share)
@@ -135,7 +136,7 @@ func TestSkewedKeysAreSpread(t *testing.T) {
 				var listed []struct{ Key string }
 				notes, _ := json.Marshal(result.Notes["heavy_keys"])
 				must(t, json.Unmarshal(notes, &listed))
-				if result.Notes["plan"] == string(PlanShuffle) && (len(listed) == 0 || strings.HasPrefix(c.name, "heavy on") && listed[0].Key != "5") {
+				if result.Notes["plan"] == string(join.PlanShuffle) && (len(listed) == 0 || strings.HasPrefix(c.name, "heavy on") && listed[0].Key != "5") {
 					t.Errorf("the heavy keys are %s", notes)
 				}
 			})
@@ -149,7 +150,7 @@ func skewed() trial {
 	left.fileRows = 1000
 	return trial{
 		left: left, right: rowsOf(2000, sometimes(25, 2, unique)),
-		args: Args{MinRounds: 2}, options: locksteptest.Options{Ranks: 3},
+		args: join.Args{MinRounds: 2}, options: locksteptest.Options{Ranks: 3},
 	}
 }
 
@@ -161,7 +162,7 @@ func around(wrap func(ctx context.Context, r *lockstep.Round, step lockstep.Step
 		z.Matchers, z.Window = 2, 16*kib
 		z.BatchRows, z.MatchRows, z.Pending, z.Message = 100, 300, 8*kib, kib
 	})
-	p.Step = func(ctx context.Context, r *lockstep.Round) error { return wrap(ctx, r, Program.Step) }
+	p.Step = func(ctx context.Context, r *lockstep.Round) error { return wrap(ctx, r, join.Program.Step) }
 	return p
 }
 
@@ -188,12 +189,12 @@ func altered(alter func(*plan.Task)) lockstep.Program {
 		next.Common, err = json.Marshal(o)
 		return next, err
 	}
-	p := Program
+	p := join.Program
 	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		return change(Program.Plan(ctx, s))
+		return change(join.Program.Plan(ctx, s))
 	}
 	p.Replan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		return change(Program.Replan(ctx, s))
+		return change(join.Program.Replan(ctx, s))
 	}
 	return p
 }
@@ -288,7 +289,7 @@ func (c trial) checkResume(t *testing.T) {
 	if err == nil {
 		t.Fatal("the job was not interrupted")
 	}
-	c.check(t, locksteptest.Run(t, Program, c.options))
+	c.check(t, locksteptest.Run(t, join.Program, c.options))
 }
 
 func TestAJoinThatIsResumedWithLessMemoryRunsNoRoundThatWasPlannedForMore(t *testing.T) {
@@ -298,7 +299,7 @@ func TestAJoinThatIsResumedWithLessMemoryRunsNoRoundThatWasPlannedForMore(t *tes
 			t.Run(fmt.Sprint(by, stop), func(t *testing.T) {
 				t.Parallel()
 				c := skewed()
-				c.args.Plan, c.args.How, c.args.MinRounds = by, Full, 3
+				c.args.Plan, c.args.How, c.args.MinRounds = by, join.Full, 3
 				c.options.Out, c.options.Memory = t.TempDir(), more
 				c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
 				c.options.Args, _ = json.Marshal(c.args)
@@ -330,7 +331,7 @@ func TestAJoinThatIsResumedWithAnotherExchangeUsesItAtOnce(t *testing.T) {
 			t.Run(fmt.Sprint(by, stop, after), func(t *testing.T) {
 				t.Parallel()
 				c := skewed()
-				c.args.Plan, c.args.How, c.args.MinRounds = by, Full, 4
+				c.args.Plan, c.args.How, c.args.MinRounds = by, join.Full, 4
 				c.options.Out, c.options.Exchange = t.TempDir(), before
 				c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
 				c.options.Args, _ = json.Marshal(c.args)
@@ -360,7 +361,7 @@ func TestAJoinThatIsResumedWithAnotherExchangeUsesItAtOnce(t *testing.T) {
 func TestOnASlowLinkAPartitionIsSavedCompressedThoughTheShuffleIsNot(t *testing.T) {
 	saved := func(linkRate int64) int64 {
 		c := skewed()
-		c.args.Plan, c.args.How, c.args.MinRounds, c.args.Compress = PlanLookup, Full, 2, CompressOff
+		c.args.Plan, c.args.How, c.args.MinRounds, c.args.Compress = join.PlanLookup, join.Full, 2, join.CompressOff
 		c.options.LinkRate, c.options.Kills = linkRate, []locksteptest.Kill{{Rank: 1, Round: 4}}
 		var bytes atomic.Int64
 		c.check(t, c.start(t, around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error {
@@ -386,13 +387,13 @@ func TestOnASlowLinkAPartitionIsSavedCompressedThoughTheShuffleIsNot(t *testing.
 
 func TestAShuffleSendsAFullOutboxInSeveralMessages(t *testing.T) {
 	c := skewed()
-	c.args.Plan, c.args.How = PlanShuffle, Full
+	c.args.Plan, c.args.How = join.PlanShuffle, join.Full
 	c.check(t, c.start(t, altered(func(o *plan.Task) { o.Sizes.BatchRows, o.Sizes.BatchBytes, o.Sizes.Pending = 100, kib, gib })))
 }
 
 func TestAReplayCutsAShufflesMessagesInTheSamePlaces(t *testing.T) {
 	c := skewed()
-	c.args.Plan, c.args.How, c.args.Compress = PlanShuffle, Full, CompressOn
+	c.args.Plan, c.args.How, c.args.Compress = join.PlanShuffle, join.Full, join.CompressOn
 	c.options.Kills = []locksteptest.Kill{{Rank: 0, Round: 2}, {Rank: 1, Round: 3}, {Rank: 2, Round: 4}}
 	program := altered(func(o *plan.Task) { o.Sizes.BatchRows, o.Sizes.BatchBytes, o.Sizes.Pending = 100, kib, 32*kib })
 	if result := c.check(t, c.start(t, program)); result.RoundsRedone > 0 {
@@ -405,11 +406,11 @@ func TestAJobThatAsksForMoreMemoryResumesWithIt(t *testing.T) {
 	c.left.padBytes = func(int) int { return 33 * mib }
 	c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
 	c.options.Args, _ = json.Marshal(c.args)
-	if _, err := locksteptest.Run(t, Program, c.options).Wait(); !strings.Contains(fmt.Sprint(err), "more memory") {
+	if _, err := locksteptest.Run(t, join.Program, c.options).Wait(); !strings.Contains(fmt.Sprint(err), "more memory") {
 		t.Fatalf("got %v", err)
 	}
 	c.options.Memory = 2 * gib
-	c.check(t, locksteptest.Run(t, Program, c.options))
+	c.check(t, locksteptest.Run(t, join.Program, c.options))
 }
 
 func TestAnInputThatGoesBadFailsTheJobAtOnce(t *testing.T) {
@@ -419,7 +420,7 @@ func TestAnInputThatGoesBadFailsTheJobAtOnce(t *testing.T) {
 	} {
 		var once sync.Once
 		result, err := skewed().start(t, around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error {
-			var args Args
+			var args join.Args
 			err := json.Unmarshal(r.Args(), &args)
 			if r.Number() == 3 {
 				once.Do(func() { err = spoil(filepath.Join(args.Left, "000014000.parquet")) })

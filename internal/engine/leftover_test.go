@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"lockstep"
 	"lockstep/internal/engine/op/scan/scantest"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
@@ -31,11 +32,11 @@ func leaving(job <-chan *locksteptest.Job, kills map[int][]lockstep.Rank, after 
 	running := sync.OnceValue(func() *locksteptest.Job { return <-job })
 	p.Step = func(ctx context.Context, r *lockstep.Round) error {
 		if !slices.Contains(kills[r.Number()], r.Rank()) || killed[r.Number()][r.Rank()].Swap(true) {
-			return Program.Step(ctx, r)
+			return join.Program.Step(ctx, r)
 		}
 		life, cancel := context.WithTimeout(ctx, after)
 		defer cancel()
-		_ = Program.Step(life, r)
+		_ = join.Program.Step(life, r)
 		running().Kill(r.Rank())
 		<-ctx.Done()
 		return ctx.Err()
@@ -70,18 +71,18 @@ func TestOthersFinishTheRowsOfADeadWorker(t *testing.T) {
 		"and others in the leftover round": {1, map[int][]lockstep.Rank{1: {2}, 2: {1, 2}}},
 		"in two probe rounds of three":     {3, map[int][]lockstep.Rank{3: {1}, 5: {2}}},
 	} {
-		for _, how := range append([]Kind{Inner}, kinds...) {
+		for _, how := range append([]join.Kind{join.Inner}, kinds...) {
 			for _, after := range []time.Duration{0, 10 * time.Millisecond, time.Minute} {
 				t.Run(fmt.Sprintf("%s, %s, after %v", name, how, after), func(t *testing.T) {
 					t.Parallel()
-					join := trial{left: left, right: right, args: Args{How: how, Plan: PlanLookup, MinRounds: c.rounds}, options: locksteptest.Options{Ranks: 4}}
+					joined := trial{left: left, right: right, args: join.Args{How: how, Plan: join.PlanLookup, MinRounds: c.rounds}, options: locksteptest.Options{Ranks: 4}}
 					jobs := make(chan *locksteptest.Job, 1)
-					job := join.start(t, leaving(jobs, c.kills, after))
+					job := joined.start(t, leaving(jobs, c.kills, after))
 					jobs <- job
-					if result := join.check(t, job); !strings.HasSuffix(labels(result), " leftover") || result.RoundsRedone > 0 {
+					if result := joined.check(t, job); !strings.HasSuffix(labels(result), " leftover") || result.RoundsRedone > 0 {
 						t.Errorf("the rounds were %q, and %d were redone", labels(result), result.RoundsRedone)
 					}
-					join.checkOrder(t, job)
+					joined.checkOrder(t, job)
 				})
 			}
 		}
@@ -90,9 +91,9 @@ func TestOthersFinishTheRowsOfADeadWorker(t *testing.T) {
 
 // stalling returns the join in which one rank reads its share of a round from scantest's bucket.
 func stalling(round int, rank lockstep.Rank) lockstep.Program {
-	p := Program
+	p := join.Program
 	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		next, err := Program.Plan(ctx, s)
+		next, err := join.Program.Plan(ctx, s)
 		if err != nil || s.Round+1 != round {
 			return next, err
 		}
@@ -115,16 +116,16 @@ func TestOthersFinishTheRowsOfAWorkerThatIsLate(t *testing.T) {
 		}
 	})
 	left, right := sortedTables()
-	for _, how := range append([]Kind{Inner}, kinds...) {
+	for _, how := range append([]join.Kind{join.Inner}, kinds...) {
 		for rounds, lateIn := range map[int]int{1: 1, 3: 4} {
 			t.Run(fmt.Sprintf("%s in %d rounds", how, rounds), func(t *testing.T) {
 				t.Parallel()
-				join := trial{left: left, right: right, args: Args{How: how, Plan: PlanLookup, MinRounds: rounds}, options: locksteptest.Options{Ranks: 4}}
-				job := join.start(t, stalling(lateIn, 2))
-				if result := join.check(t, job); !strings.HasSuffix(labels(result), " leftover") || result.RoundsRedone+result.Replacements > 0 {
+				joined := trial{left: left, right: right, args: join.Args{How: how, Plan: join.PlanLookup, MinRounds: rounds}, options: locksteptest.Options{Ranks: 4}}
+				job := joined.start(t, stalling(lateIn, 2))
+				if result := joined.check(t, job); !strings.HasSuffix(labels(result), " leftover") || result.RoundsRedone+result.Replacements > 0 {
 					t.Errorf("the rounds were %q, with %d redone and %d replacements", labels(result), result.RoundsRedone, result.Replacements)
 				}
-				join.checkOrder(t, job)
+				joined.checkOrder(t, job)
 			})
 		}
 	}
@@ -132,15 +133,15 @@ func TestOthersFinishTheRowsOfAWorkerThatIsLate(t *testing.T) {
 
 func TestASortedTableKeepsItsOrderOverSeveralRounds(t *testing.T) {
 	left, right := sortedTables()
-	for _, how := range append([]Kind{Inner}, kinds...) {
+	for _, how := range append([]join.Kind{join.Inner}, kinds...) {
 		t.Run(string(how), func(t *testing.T) {
 			t.Parallel()
-			join := trial{left: left, right: right, args: Args{How: how, MinRounds: 3}, options: locksteptest.Options{Ranks: 3}}
-			job := join.start(t, Program)
-			if result := join.check(t, job); strings.Count(labels(result), "probe") < 3 {
+			joined := trial{left: left, right: right, args: join.Args{How: how, MinRounds: 3}, options: locksteptest.Options{Ranks: 3}}
+			job := joined.start(t, join.Program)
+			if result := joined.check(t, job); strings.Count(labels(result), "probe") < 3 {
 				t.Errorf("the rounds were %q", labels(result))
 			}
-			join.checkOrder(t, job)
+			joined.checkOrder(t, job)
 		})
 	}
 }

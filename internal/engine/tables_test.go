@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"bytes"
@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 	"lockstep/store"
 )
 
@@ -118,7 +119,7 @@ const absent = 1<<31 - 1
 
 // expected returns the rows of a join by a map, each as two ids, in order. It also
 // counts the rows of the left and the right table that have no partner.
-func expected(how Kind, left, right testTable) (rows []int64, unmatched [2]int64) {
+func expected(how join.Kind, left, right testTable) (rows []int64, unmatched [2]int64) {
 	byKey := map[int64][]int64{}
 	for id, key := range right.keys {
 		byKey[key] = append(byKey[key], int64(id))
@@ -132,9 +133,9 @@ func expected(how Kind, left, right testTable) (rows []int64, unmatched [2]int64
 			unmatched[0]++
 		}
 		switch {
-		case len(partners) == 0 && (how == Left || how == Full || how == Anti), len(partners) > 0 && how == Semi:
+		case len(partners) == 0 && (how == join.Left || how == join.Full || how == join.Anti), len(partners) > 0 && how == join.Semi:
 			partners = []int64{absent}
-		case how == Anti:
+		case how == join.Anti:
 			partners = nil
 		}
 		for _, partner := range partners {
@@ -146,7 +147,7 @@ func expected(how Kind, left, right testTable) (rows []int64, unmatched [2]int64
 			continue
 		}
 		unmatched[1]++
-		if how == Right || how == Full {
+		if how == join.Right || how == join.Full {
 			rows = append(rows, absent<<32|int64(id))
 		}
 	}
@@ -154,7 +155,7 @@ func expected(how Kind, left, right testTable) (rows []int64, unmatched [2]int64
 }
 
 // outputRows returns what is in out, in the order of its files.
-func outputRows(t *testing.T, out string, how Kind, left, right testTable) (rows []int64) {
+func outputRows(t *testing.T, out string, how join.Kind, left, right testTable) (rows []int64) {
 	t.Helper()
 	s, err := store.Open(t.Context(), out)
 	must(t, err)
@@ -174,20 +175,20 @@ func outputRows(t *testing.T, out string, how Kind, left, right testTable) (rows
 	return rows
 }
 
-func rowsIn(t *testing.T, f *parquet.File, how Kind, left, right testTable) (rows []int64) {
+func rowsIn(t *testing.T, f *parquet.File, how join.Kind, left, right testTable) (rows []int64) {
 	t.Helper()
 	var names []string
 	for _, field := range f.Schema.Fields {
 		names = append(names, field.Name)
 	}
 	want := []string{"id", "key", "pad", "id_1", "pad_1"}
-	if how == Semi || how == Anti {
+	if how == join.Semi || how == join.Anti {
 		want = want[:3]
 	}
 	if !slices.Equal(names, want) {
 		t.Fatalf("the columns are %v", names)
 	}
-	if width := f.Schema.Leaves[1].Width; width != 0 && width != cmp.Or(left.width, 8) && how != Right && how != Full {
+	if width := f.Schema.Leaves[1].Width; width != 0 && width != cmp.Or(left.width, 8) && how != join.Right && how != join.Full {
 		t.Fatalf("the key is %d bytes wide, unlike the left table's", width)
 	}
 	reader := f.Read(t.Context(), 0, f.Rows, parquet.ReadOptions{})

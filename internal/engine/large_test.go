@@ -2,7 +2,7 @@
 
 // The race detector would make this take a minute and 5 GB.
 
-package join
+package engine_test
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
@@ -18,7 +19,7 @@ import (
 func TestAHotKeyIsShuffledWithTheBuffersOfALargeJob(t *testing.T) {
 	c := trial{
 		left: rowsOf(320_000, func(int) int { return 5 }), right: rowsOf(1000, unique),
-		args: Args{Plan: PlanShuffle}, options: locksteptest.Options{Ranks: 2, Memory: 8 * gib},
+		args: join.Args{Plan: join.PlanShuffle}, options: locksteptest.Options{Ranks: 2, Memory: 8 * gib},
 	}
 	c.left.padBytes, c.left.fileRows = func(int) int { return 2000 }, 20_000
 
@@ -29,7 +30,7 @@ func TestAHotKeyIsShuffledWithTheBuffersOfALargeJob(t *testing.T) {
 		if s.Plan == nil {
 			told := *s
 			told.Ranks, told.Listing = 1100, nil
-			first, err := Program.Plan(ctx, &told)
+			first, err := join.Program.Plan(ctx, &told)
 			if err != nil {
 				return nil, err
 			}

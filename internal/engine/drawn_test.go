@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"context"
@@ -18,6 +18,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
@@ -33,9 +34,9 @@ func TestDrawnJoinsAreExactWhateverBefallsTheirWorkers(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			kind := oneOf(random, columnar.Int, columnar.String)
 			c := trial{left: drawnTable(random, kind), right: drawnTable(random, kind)}
-			c.args = Args{
-				Left: c.left.write(t), Right: c.right.write(t), On: []string{"key"}, How: oneOf(random, Inner, Left, Right, Full, Semi, Anti),
-				Plan: oneOf(random, plans...), MinRounds: 1 + random.IntN(3), Compress: oneOf(random, CompressOn, CompressOff),
+			c.args = join.Args{
+				Left: c.left.write(t), Right: c.right.write(t), On: []string{"key"}, How: oneOf(random, join.Inner, join.Left, join.Right, join.Full, join.Semi, join.Anti),
+				Plan: oneOf(random, plans...), MinRounds: 1 + random.IntN(3), Compress: oneOf(random, join.CompressOn, join.CompressOff),
 			}
 			c.options.Out = t.TempDir()
 			c.options.Args, _ = json.Marshal(c.args)
@@ -76,7 +77,7 @@ func TestDrawnJoinsAreExactWhateverBefallsTheirWorkers(t *testing.T) {
 				if strings.Contains(fmt.Sprint(err), errStopped.Error()) {
 					continue
 				}
-				if c.check(t, job); result.Notes["plan"] == string(PlanLookup) && len(c.left.keys) > 2*len(c.right.keys) {
+				if c.check(t, job); result.Notes["plan"] == string(join.PlanLookup) && len(c.left.keys) > 2*len(c.right.keys) {
 					c.checkOrder(t, job)
 				}
 				return
@@ -106,7 +107,7 @@ func unlucky(seed uint64, stop int, job func() *locksteptest.Job) lockstep.Step 
 		place := uint64(r.Number())<<16 | uint64(r.Rank())
 		random := rand.New(rand.NewPCG(seed, place))
 		if _, again := tried.LoadOrStore(place, true); again || random.IntN(r.Ranks()+2) > 1 || r.Number() > 12 {
-			return Program.Step(ctx, r)
+			return join.Program.Step(ctx, r)
 		}
 		switch random.IntN(7) {
 		case 0, 1, 2:
@@ -114,7 +115,7 @@ func unlucky(seed uint64, stop int, job func() *locksteptest.Job) lockstep.Step 
 		case 3, 4:
 			time.AfterFunc(time.Duration(random.IntN(30_000))*time.Microsecond, func() { job().Kill(r.Rank()) })
 		case 5:
-			_ = Program.Step(ctx, r)
+			_ = join.Program.Step(ctx, r)
 			job().Kill(r.Rank())
 			<-ctx.Done()
 			return ctx.Err()
@@ -127,6 +128,6 @@ func unlucky(seed uint64, stop int, job func() *locksteptest.Job) lockstep.Step 
 				job().Kill(r.Rank())
 			}
 		}
-		return Program.Step(ctx, r)
+		return join.Program.Step(ctx, r)
 	}
 }

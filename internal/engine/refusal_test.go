@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"bytes"
@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
+	"lockstep/join"
 )
 
 func TestBadInputIsRefusedByName(t *testing.T) {
@@ -34,41 +35,41 @@ func TestBadInputIsRefusedByName(t *testing.T) {
 	must(t, os.Symlink("/nowhere", filepath.Join(dangling, "moved.parquet")))
 	must(t, os.Symlink("/", filepath.Join(links, "top")))
 	for _, c := range []struct {
-		Args
+		join.Args
 		want string
 	}{
-		{Args{Left: filepath.Join(dir, "nowhere"), Right: dir}, "nowhere does not exist"},
-		{Args{Left: dir, Right: dir, On: []string{"nothing"}}, `no column "nothing"; it has id, key, pad`},
-		{Args{Left: dir, Right: dir, On: []string{"key = other"}}, `the right table has no column "other"`},
-		{Args{Left: dir, Right: dir, LeftColumns: []string{"other"}}, `the left table has no column "other"`},
-		{Args{Left: dir, Right: dir, RightColumns: []string{"id", "ID"}}, "chosen twice"},
-		{Args{Left: dir, Right: dir, LeftColumns: []string{}, RightColumns: []string{}}, "no column is chosen"},
-		{Args{Left: dir, Right: dir, How: Semi, RightColumns: []string{"id"}}, "no right columns"},
-		{Args{Left: dir, Right: dir, How: "cross"}, `"cross"`},
-		{Args{Left: dir, Right: strs.write(t)}, `"key" cannot be compared`},
-		{Args{Left: dir, Right: with("odd.parquet", strs, 0)}, "odd.parquet differ"},
-		{Args{Left: with("cut.parquet", good, 9), Right: dir}, "cut.parquet is not a readable"},
-		{Args{Left: dir, Right: "/elsewhere/"}, "is inside the input"},
-		{Args{Left: dir, Right: "file:///elsewhere"}, "is inside the input"},
-		{Args{Left: dir, Right: links + "/top/elsewhere"}, "is inside the input"},
-		{Args{Left: dir, Right: "/elsewhere/*/part-*.parquet"}, "is inside the input"},
-		{Args{Left: dir, Right: "/elsewhere/*/part-00001-*"}, "is inside the input"},
-		{Args{Left: dir, Right: "/elsewhere/*/key=[12]*/*.parquet", PartitionBy: []string{"key"}}, "is inside the input"},
-		{Args{Left: dir, Right: "/elsewhere/*/key=*/*.parquet"}, "does not exist"},
-		{Args{Left: dir, Right: "/elsewhere/*/night-*.parquet"}, "does not exist"},
-		{Args{Left: dangling, Right: dir}, "moved.parquet"},
-		{Args{Left: dir, Right: dir, Codec: "zip"}, `"zip"`},
-		{Args{Left: dir, Right: dir, Compress: "maybe"}, `"maybe"`},
-		{Args{Left: largeDir, Right: largeDir}, "<nil>"},
-		{Args{Left: with("_cut.parquet", good, 9), Right: with(".cut.parquet", good, 9)}, "<nil>"},
-		{Args{Left: with("cut", good, 9), Right: dir}, "cut is not a readable"},
-		{Args{Left: with("whole", good, 0), Right: filepath.Join(dir, "000000000.parquet")}, "<nil>"},
+		{join.Args{Left: filepath.Join(dir, "nowhere"), Right: dir}, "nowhere does not exist"},
+		{join.Args{Left: dir, Right: dir, On: []string{"nothing"}}, `no column "nothing"; it has id, key, pad`},
+		{join.Args{Left: dir, Right: dir, On: []string{"key = other"}}, `the right table has no column "other"`},
+		{join.Args{Left: dir, Right: dir, LeftColumns: []string{"other"}}, `the left table has no column "other"`},
+		{join.Args{Left: dir, Right: dir, RightColumns: []string{"id", "ID"}}, "chosen twice"},
+		{join.Args{Left: dir, Right: dir, LeftColumns: []string{}, RightColumns: []string{}}, "no column is chosen"},
+		{join.Args{Left: dir, Right: dir, How: join.Semi, RightColumns: []string{"id"}}, "no right columns"},
+		{join.Args{Left: dir, Right: dir, How: "cross"}, `"cross"`},
+		{join.Args{Left: dir, Right: strs.write(t)}, `"key" cannot be compared`},
+		{join.Args{Left: dir, Right: with("odd.parquet", strs, 0)}, "odd.parquet differ"},
+		{join.Args{Left: with("cut.parquet", good, 9), Right: dir}, "cut.parquet is not a readable"},
+		{join.Args{Left: dir, Right: "/elsewhere/"}, "is inside the input"},
+		{join.Args{Left: dir, Right: "file:///elsewhere"}, "is inside the input"},
+		{join.Args{Left: dir, Right: links + "/top/elsewhere"}, "is inside the input"},
+		{join.Args{Left: dir, Right: "/elsewhere/*/part-*.parquet"}, "is inside the input"},
+		{join.Args{Left: dir, Right: "/elsewhere/*/part-00001-*"}, "is inside the input"},
+		{join.Args{Left: dir, Right: "/elsewhere/*/key=[12]*/*.parquet", PartitionBy: []string{"key"}}, "is inside the input"},
+		{join.Args{Left: dir, Right: "/elsewhere/*/key=*/*.parquet"}, "does not exist"},
+		{join.Args{Left: dir, Right: "/elsewhere/*/night-*.parquet"}, "does not exist"},
+		{join.Args{Left: dangling, Right: dir}, "moved.parquet"},
+		{join.Args{Left: dir, Right: dir, Codec: "zip"}, `"zip"`},
+		{join.Args{Left: dir, Right: dir, Compress: "maybe"}, `"maybe"`},
+		{join.Args{Left: largeDir, Right: largeDir}, "<nil>"},
+		{join.Args{Left: with("_cut.parquet", good, 9), Right: with(".cut.parquet", good, 9)}, "<nil>"},
+		{join.Args{Left: with("cut", good, 9), Right: dir}, "cut is not a readable"},
+		{join.Args{Left: with("whole", good, 0), Right: filepath.Join(dir, "000000000.parquet")}, "<nil>"},
 	} {
 		if c.On == nil {
 			c.On = []string{"key"}
 		}
 		args, _ := json.Marshal(c.Args)
-		_, err := Program.Plan(t.Context(), &lockstep.Saved{Args: args, Out: "/elsewhere/out", Ranks: 2, Limits: lockstep.Limits{Memory: 128 * mib}})
+		_, err := join.Program.Plan(t.Context(), &lockstep.Saved{Args: args, Out: "/elsewhere/out", Ranks: 2, Limits: lockstep.Limits{Memory: 128 * mib}})
 		if got := fmt.Sprint(err); !strings.Contains(got, c.want) || strings.Contains(got, "\n") {
 			t.Errorf("got %q, want %q", got, c.want)
 		}
@@ -103,8 +104,8 @@ func TestAnOutputIsRefusedAtOnceOnlyIfAnInputIsBoundToFindIt(t *testing.T) {
 		{"/*/in/*.parquet", "/linked/out", false},
 		{"", "/_linked", false},
 	} {
-		args, _ := json.Marshal(Args{Left: dir + c.input, Right: "/nowhere", On: []string{"key"}})
-		_, err := Program.Plan(t.Context(), &lockstep.Saved{Args: args, Out: dir + c.out, Ranks: 16, Limits: lockstep.Limits{Memory: gib}})
+		args, _ := json.Marshal(join.Args{Left: dir + c.input, Right: "/nowhere", On: []string{"key"}})
+		_, err := join.Program.Plan(t.Context(), &lockstep.Saved{Args: args, Out: dir + c.out, Ranks: 16, Limits: lockstep.Limits{Memory: gib}})
 		if strings.Contains(fmt.Sprint(err), "is inside the input") != c.refused {
 			t.Errorf("joining %q into %s gives %v", c.input, c.out, err)
 		}
@@ -122,13 +123,13 @@ func TestColumnsThatAloneWouldFillAWorkerAreRefusedUnlessLeftOut(t *testing.T) {
 	wide, narrow := filepath.Join(t.TempDir(), "wide.parquet"), rowsOf(100, func(row int) int { return row }).write(t)
 	must(t, errors.Join(w.Close(), os.WriteFile(wide, data.Bytes(), 0o600)))
 	for _, c := range []struct {
-		Args
+		join.Args
 		memory int64
 		want   string
-	}{{Args{}, 88, "columns need workers with"}, {Args{RightColumns: []string{"c1"}}, 88, "<nil>"}, {Args{How: Semi}, 88, "<nil>"}, {Args{}, 128, "<nil>"}} {
+	}{{join.Args{}, 88, "columns need workers with"}, {join.Args{RightColumns: []string{"c1"}}, 88, "<nil>"}, {join.Args{How: join.Semi}, 88, "<nil>"}, {join.Args{}, 128, "<nil>"}} {
 		c.Left, c.Right, c.On = narrow, wide, []string{"key"}
 		args, _ := json.Marshal(c.Args)
-		_, err := Program.Plan(t.Context(), &lockstep.Saved{Args: args, Out: "/elsewhere/out", Ranks: 2, Limits: lockstep.Limits{Memory: c.memory * mib}})
+		_, err := join.Program.Plan(t.Context(), &lockstep.Saved{Args: args, Out: "/elsewhere/out", Ranks: 2, Limits: lockstep.Limits{Memory: c.memory * mib}})
 		if got := fmt.Sprint(err); !strings.Contains(got, c.want) {
 			t.Errorf("got %q, want %q", got, c.want)
 		}

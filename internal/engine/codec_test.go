@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	parquetgo "github.com/parquet-go/parquet-go"
 
 	"lockstep"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
@@ -49,11 +50,11 @@ func TestTheCodecGoesByTheLinkUnlessItIsNamed(t *testing.T) {
 		rate  int64
 		want  string
 	}{{"", 0, "snappy"}, {"", slowLink, "zstd"}, {"auto", slowLink, "zstd"}, {"snappy", slowLink, "snappy"}, {"zstd", 0, "zstd"}} {
-		args := Args{Left: rowsOf(6000, below(900)).write(t), Right: rowsOf(900, unique).write(t), On: []string{"key"}, Codec: c.named}
+		args := join.Args{Left: rowsOf(6000, below(900)).write(t), Right: rowsOf(900, unique).write(t), On: []string{"key"}, Codec: c.named}
 		job := lockstep.Job{Out: t.TempDir(), Workers: 2, LinkRate: c.rate, Platform: new(lockstep.InProcess)}
-		planned, err := DryRun(t.Context(), args, job)
+		planned, err := join.DryRun(t.Context(), args, job)
 		must(t, err)
-		result, err := Run(t.Context(), args, job)
+		result, err := join.Run(t.Context(), args, job)
 		must(t, err)
 		expectCodec(t, planned, job.Out, c.want)
 		expectCodec(t, result, job.Out, c.want)
@@ -63,7 +64,7 @@ func TestTheCodecGoesByTheLinkUnlessItIsNamed(t *testing.T) {
 func TestAJobThatIsResumedOnAnotherLinkKeepsItsCodec(t *testing.T) {
 	for want, rates := range map[string][2]int64{"zstd": {slowLink, 0}, "snappy": {0, slowLink}} {
 		c := trial{left: rowsOf(6000, below(900)), right: rowsOf(900, unique), options: locksteptest.Options{Ranks: 2, Out: t.TempDir(), LinkRate: rates[0]}}
-		c.options.Args, _ = json.Marshal(Args{Left: c.left.write(t), Right: c.right.write(t), On: []string{"key"}, MinRounds: 4})
+		c.options.Args, _ = json.Marshal(join.Args{Left: c.left.write(t), Right: c.right.write(t), On: []string{"key"}, MinRounds: 4})
 		_, err := locksteptest.Run(t, around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error {
 			if r.Number() == 4 {
 				return lockstep.Fatal(errors.New("interrupted"))
@@ -74,17 +75,17 @@ func TestAJobThatIsResumedOnAnotherLinkKeepsItsCodec(t *testing.T) {
 			t.Fatal("the job was not interrupted")
 		}
 		c.options.LinkRate = rates[1]
-		expectCodec(t, c.check(t, locksteptest.Run(t, Program, c.options)), c.options.Out, want)
+		expectCodec(t, c.check(t, locksteptest.Run(t, join.Program, c.options)), c.options.Out, want)
 	}
 }
 
 func TestAJoinThatChoseZstandardIsNotTakenForOneThatAsksForSnappy(t *testing.T) {
-	args := Args{Left: rowsOf(6000, below(900)).write(t), Right: rowsOf(900, unique).write(t), On: []string{"key"}}
+	args := join.Args{Left: rowsOf(6000, below(900)).write(t), Right: rowsOf(900, unique).write(t), On: []string{"key"}}
 	job := lockstep.Job{Out: t.TempDir(), Workers: 2, LinkRate: slowLink, Platform: new(lockstep.InProcess)}
-	_, err := Run(t.Context(), args, job)
+	_, err := join.Run(t.Context(), args, job)
 	must(t, err)
 	args.Codec = "snappy"
-	if _, err := Run(t.Context(), args, job); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(err.Error(), " codec") {
+	if _, err := join.Run(t.Context(), args, job); !errors.Is(err, lockstep.ErrRefused) || !strings.Contains(err.Error(), " codec") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
@@ -32,10 +33,10 @@ func (c trial) saved(t *testing.T) *lockstep.Saved {
 func TestALookupHoldsTheOtherTableIfTheOneThatSeemedSmallerDoesNotFit(t *testing.T) {
 	for _, by := range plans {
 		c := trial{left: rowsOf(1000, func(row int) int { return row * 499 }), right: placeholdersFirst(66_000)}
-		c.args, c.options = Args{How: Semi, Plan: by, MinRounds: 2}, locksteptest.Options{Ranks: 2, Memory: 40 * mib}
+		c.args, c.options = join.Args{How: join.Semi, Plan: by, MinRounds: 2}, locksteptest.Options{Ranks: 2, Memory: 40 * mib}
 		c.options.Kills = []locksteptest.Kill{{Rank: 1, Round: 6, BeforeStep: true}}
-		result := c.check(t, c.start(t, Program))
-		if by == PlanLookup && (result.Notes["build_side"] != "left" || strings.Contains(labels(result), "spill")) || by == PlanShuffle && !gaveUpAndSpilled(result) {
+		result := c.check(t, c.start(t, join.Program))
+		if by == join.PlanLookup && (result.Notes["build_side"] != "left" || strings.Contains(labels(result), "spill")) || by == join.PlanShuffle && !gaveUpAndSpilled(result) {
 			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 		}
 	}
@@ -43,7 +44,7 @@ func TestALookupHoldsTheOtherTableIfTheOneThatSeemedSmallerDoesNotFit(t *testing
 
 func TestAfterAnOverflowEveryRankNamesItsHeavyKeys(t *testing.T) {
 	c := heavyAndUnwanted()
-	c.args.Plan, c.options.Memory = PlanLookup, 100*mib
+	c.args.Plan, c.options.Memory = join.PlanLookup, 100*mib
 	named := 0
 	program := altered(func(task *plan.Task) { task.Sizes.Weighs = true })
 	planned := program.Plan
@@ -67,9 +68,9 @@ func gaveUpAndSpilled(result lockstep.Result) bool {
 
 // spills reports whether a job's first round would, and whether its forecast says so.
 func spills(t *testing.T, s *lockstep.Saved) (planned, forecast bool) {
-	first, err := Program.Plan(t.Context(), s)
+	first, err := join.Program.Plan(t.Context(), s)
 	must(t, err)
-	foresee, err := Program.Forecast(t.Context(), s)
+	foresee, err := join.Program.Forecast(t.Context(), s)
 	must(t, err)
 	work, err := foresee(s.Ranks)
 	must(t, err)
@@ -91,7 +92,7 @@ func TestOnlyPairsThatWereSeenRefuseAJob(t *testing.T) {
 		s := trial{left: c.left, right: c.right, options: locksteptest.Options{Ranks: 2, Memory: gib}}.saved(t)
 		for limit, refused := range map[int64]bool{c.pairs: false, c.pairs / 2: true} {
 			s.MaxRows = limit
-			if _, err := Program.Plan(t.Context(), s); (err != nil) != refused {
+			if _, err := join.Program.Plan(t.Context(), s); (err != nil) != refused {
 				t.Errorf("%s: %d pairs and a limit of %d: %v", name, c.pairs, limit, err)
 			}
 		}
@@ -104,7 +105,7 @@ func TestAForecastSpillsWhereThePlanDoes(t *testing.T) {
 	long.padBytes = func(id int) int { return 2000 * min(id%50, 1) }
 	for _, c := range []trial{
 		{left: long, right: long},
-		{left: rowsOf(600_000, unique), right: rowsOf(600_000, below(10)), args: Args{How: Semi}},
+		{left: rowsOf(600_000, unique), right: rowsOf(600_000, below(10)), args: join.Args{How: join.Semi}},
 	} {
 		c.options.Memory = 64 * mib
 		s := c.saved(t)
@@ -119,8 +120,8 @@ func TestAForecastSpillsWhereThePlanDoes(t *testing.T) {
 func TestThePartsOfATableWithLongKeysFitAtTheFirstTry(t *testing.T) {
 	table := rowsOf(60_000, unique)
 	table.kind, table.keyBytes, table.shuffled = columnar.String, 400, true
-	c := trial{left: table, right: table, args: Args{How: Full}, options: locksteptest.Options{Ranks: 1, Memory: 64 * mib}}
-	if result, err := c.start(t, Program).Wait(); err != nil || result.RowsOut != 60_000 || fmt.Sprint(result.Notes["builds_given_up"]) != "0" || !strings.HasPrefix(labels(result), "spill") {
+	c := trial{left: table, right: table, args: join.Args{How: join.Full}, options: locksteptest.Options{Ranks: 1, Memory: 64 * mib}}
+	if result, err := c.start(t, join.Program).Wait(); err != nil || result.RowsOut != 60_000 || fmt.Sprint(result.Notes["builds_given_up"]) != "0" || !strings.HasPrefix(labels(result), "spill") {
 		t.Errorf("%d workers gave %d rows in the rounds %q: %v", c.options.Ranks, result.RowsOut, labels(result), err)
 	}
 }
@@ -131,7 +132,7 @@ func TestATableIsNotSpilledBecauseItsFirstRowsPassItsFilter(t *testing.T) {
 	table := rowsOf(8*fileRows-1, func(row int) int { return row % fileRows })
 	table.fileRows, table.groupBytes, table.padBytes = fileRows, gib, func(int) int { return 0 }
 	s := trial{left: table, right: table, options: locksteptest.Options{Ranks: 2, Memory: 96 * mib}}.saved(t)
-	var args Args
+	var args join.Args
 	must(t, json.Unmarshal(s.Args, &args))
 	for below, fits := range map[int]bool{passing: true, 10 * passing: false} {
 		args.LeftWhere = fmt.Sprint("key < ", below)
@@ -148,9 +149,9 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 	right := placeholdersFirst(fileRows)
 	right.groupBytes = gib
 	left := rowsOf(leftRows, func(row int) int { return row%4*fileRows + fileRows - 1 - row/4 })
-	for _, args := range []Args{{Plan: PlanLookup}, {Plan: PlanShuffle}, {Plan: PlanLookup, MinRounds: 2}} {
+	for _, args := range []join.Args{{Plan: join.PlanLookup}, {Plan: join.PlanShuffle}, {Plan: join.PlanLookup, MinRounds: 2}} {
 		args.RightWhere = "key > 0"
-		program, most := Program, 0.0
+		program, most := join.Program, 0.0
 		program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 			results, _ := lockstep.DecodeAll[plan.Result](s.Reports) // The planner does so too.
 			for rank, r := range results {
@@ -170,7 +171,7 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 				}
 				most = max(most, footprint+float64(task.Sizes.Prefetch+task.Sizes.Lookup))
 			}
-			return Program.Plan(ctx, s)
+			return join.Program.Plan(ctx, s)
 		}
 		c := trial{left: left, right: right, args: args, options: locksteptest.Options{Ranks: 2, Memory: memory}}
 		result, err := c.start(t, program).Wait()
@@ -197,10 +198,10 @@ func TestACorrectedEstimateDoesNotMakeALookupLoseTheOrderForOneKey(t *testing.T)
 		return 0
 	}
 	left := rowsOf(leftRows, sometimes(leftRows/2, heavyKey, func(row int) int { return row%4*fileRows + fileRows - 1 - row/4 }))
-	c := trial{left: left, right: right, args: Args{Plan: PlanLookup, RightWhere: "key > 0"}, options: locksteptest.Options{Ranks: 2, Memory: 128 * mib}}
-	job := c.start(t, Program)
+	c := trial{left: left, right: right, args: join.Args{Plan: join.PlanLookup, RightWhere: "key > 0"}, options: locksteptest.Options{Ranks: 2, Memory: 128 * mib}}
+	job := c.start(t, join.Program)
 	result, err := job.Wait()
-	if err != nil || result.RowsOut != leftRows+2*(heavyRows-1) || fmt.Sprint(result.Notes["builds_given_up"]) == "0" || result.Notes["plan"] != string(PlanLookup) {
+	if err != nil || result.RowsOut != leftRows+2*(heavyRows-1) || fmt.Sprint(result.Notes["builds_given_up"]) == "0" || result.Notes["plan"] != string(join.PlanLookup) {
 		t.Fatalf("the rounds %q gave %d rows, with the notes %v: %v", labels(result), result.RowsOut, result.Notes, err)
 	}
 	c.checkOrder(t, job)
@@ -212,8 +213,8 @@ func TestACorrectedEstimateDoesNotMakeASemiJoinCombineFewerRows(t *testing.T) {
 	for row, key := range right.keys {
 		right.keys[row] = min(key, 1) * int64(row/fileRows*fileKeys+1+(row%fileRows-placeholders)%fileKeys)
 	}
-	c := trial{left: rowsOf(600_000, unique), right: right, args: Args{How: Semi}, options: locksteptest.Options{Ranks: 1, Memory: 96 * mib}}
-	if result := c.check(t, c.start(t, Program)); result.Notes["build_side"] != "right" || fmt.Sprint(result.Notes["builds_given_up"]) == "0" {
+	c := trial{left: rowsOf(600_000, unique), right: right, args: join.Args{How: join.Semi}, options: locksteptest.Options{Ranks: 1, Memory: 96 * mib}}
+	if result := c.check(t, c.start(t, join.Program)); result.Notes["build_side"] != "right" || fmt.Sprint(result.Notes["builds_given_up"]) == "0" {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 }

@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"fmt"
@@ -10,10 +10,11 @@ import (
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
+	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
-var kinds = []Kind{Left, Right, Full, Semi, Anti}
+var kinds = []join.Kind{join.Left, join.Right, join.Full, join.Semi, join.Anti}
 
 // forEachKindAndPlan runs test in parallel subtests, each on its own copy of c.
 func forEachKindAndPlan(t *testing.T, c trial, test func(*testing.T, trial)) {
@@ -41,13 +42,13 @@ func TestEveryKindIsExact(t *testing.T) {
 	narrow.width = 4
 	for _, c := range []trial{
 		{name: "the right is smaller", left: narrow, right: small},
-		{name: "the left is smaller", left: rowsOf(150, below(1000)), right: large, args: Args{MinRounds: 3}},
+		{name: "the left is smaller", left: rowsOf(150, below(1000)), right: large, args: join.Args{MinRounds: 3}},
 		{name: "only NULL keys", left: nulls, right: nulls},
-		{name: "no right rows", left: small, args: Args{MinRounds: 2}},
+		{name: "no right rows", left: small, args: join.Args{MinRounds: 2}},
 		{name: "no left rows", right: small},
 	} {
 		c.options.Ranks = 3
-		forEachKindAndPlan(t, c, func(t *testing.T, c trial) { c.check(t, c.start(t, Program)) })
+		forEachKindAndPlan(t, c, func(t *testing.T, c trial) { c.check(t, c.start(t, join.Program)) })
 	}
 }
 
@@ -87,7 +88,7 @@ func TestEveryKindIsExactOnAnyGrid(t *testing.T) {
 	fewTexts.kind, largeTexts.kind = columnar.String, columnar.String
 	for _, c := range []trial{
 		{name: "the right is smaller", left: large, right: small},
-		{name: "the left is smaller", left: fewTexts, right: largeTexts, args: Args{MinRounds: 2}},
+		{name: "the left is smaller", left: fewTexts, right: largeTexts, args: join.Args{MinRounds: 2}},
 	} {
 		c.options.Ranks = 6
 		forEachKindAndPlan(t, c, func(t *testing.T, c trial) { c.check(t, c.start(t, altered(randomGrids(t, c)))) })
@@ -95,12 +96,12 @@ func TestEveryKindIsExactOnAnyGrid(t *testing.T) {
 }
 
 // sparse has build keys that the probe table has in one round only, or in none.
-func sparse(by PlanKind) trial {
+func sparse(by join.PlanKind) trial {
 	left := rowsOf(6000, sometimes(3, 1, sometimes(500, 2, below(9000))))
 	left.fileRows = 500
 	return trial{
 		left: left, right: rowsOf(3000, sometimes(25, 2, sometimes(40, null, unique))),
-		args: Args{How: Full, Plan: by, MinRounds: 3}, options: locksteptest.Options{Ranks: 3},
+		args: join.Args{How: join.Full, Plan: by, MinRounds: 3}, options: locksteptest.Options{Ranks: 3},
 	}
 }
 
@@ -128,8 +129,8 @@ func TestAKeyThatIsHeavyInBytesIsDecidedOnce(t *testing.T) {
 			t.Parallel()
 			c := heavyInBytes()
 			c.left.keys[5], c.right.keys[1] = null, null // so the heavy key has no partner
-			c.args = Args{How: Full, Plan: by}
-			if result := c.check(t, c.start(t, Program)); !c.madeRoom(result) {
+			c.args = join.Args{How: join.Full, Plan: by}
+			if result := c.check(t, c.start(t, join.Program)); !c.madeRoom(result) {
 				t.Errorf("no build was given up in the rounds %q", labels(result))
 			}
 		})

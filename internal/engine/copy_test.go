@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"bytes"
@@ -14,6 +14,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
+	"lockstep/join"
 )
 
 // Chunks are copied only from row groups of about a megabyte or more, which few other tests have.
@@ -42,17 +43,17 @@ func TestOneRowThatIsNotWrittenOnceKeepsItsRowGroupFromBeingCopied(t *testing.T)
 		return func(row int) int { return map[bool]int{true: row, false: odd}[row < n] }
 	}
 	for name, c := range map[string]struct {
-		args                   Args
+		args                   join.Args
 		rightRows, others, odd int // the right table's first others rows have other keys than odd, which is written so often
 	}{
-		"all pass":           {Args{How: Left}, keys, keys, 1},
-		"it has no partner":  {Args{How: Inner}, keys, keys, 0},
-		"it has two":         {Args{How: Left}, keys + 2, keys, 2},
-		"a semi join":        {Args{How: Semi}, keys, keys, 0},
-		"an anti join":       {Args{How: Anti}, 1, 0, 0},
-		"it is filtered out": {Args{How: Left, LeftWhere: fmt.Sprint("key <> ", odd)}, keys, keys, 0},
+		"all pass":           {join.Args{How: join.Left}, keys, keys, 1},
+		"it has no partner":  {join.Args{How: join.Inner}, keys, keys, 0},
+		"it has two":         {join.Args{How: join.Left}, keys + 2, keys, 2},
+		"a semi join":        {join.Args{How: join.Semi}, keys, keys, 0},
+		"an anti join":       {join.Args{How: join.Anti}, 1, 0, 0},
+		"it is filtered out": {join.Args{How: join.Left, LeftWhere: fmt.Sprint("key <> ", odd)}, keys, keys, 0},
 	} {
-		c.args.Left, c.args.Right, c.args.Plan = left, namedRows(t, c.rightRows, oddAfter(c.others), "name", unique), PlanLookup
+		c.args.Left, c.args.Right, c.args.Plan = left, namedRows(t, c.rightRows, oddAfter(c.others), "name", unique), join.PlanLookup
 		var want []float64
 		for row, a := range columnar.Values[float64](&table.Columns[1]) {
 			for range map[bool]int{true: c.odd, false: 1}[row == 5] {
@@ -73,7 +74,7 @@ func writeFile(t *testing.T, path string, schema *columnar.Schema, b *columnar.B
 }
 
 // floatsOf returns a column of a join's output.
-func floatsOf(t *testing.T, args Args, column int) (values []float64) {
+func floatsOf(t *testing.T, args join.Args, column int) (values []float64) {
 	for _, f := range joinedFiles(t, args) {
 		rows, reader := make([]library.Row, f.NumRows()), library.NewReader(f)
 		for len(rows) > 0 {

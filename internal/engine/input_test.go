@@ -1,4 +1,4 @@
-package join
+package engine_test
 
 import (
 	"bytes"
@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/plan"
+	"lockstep/join"
 	"lockstep/locksteptest"
 	"lockstep/store"
 )
@@ -33,10 +34,10 @@ func writeGroups(t *testing.T, schema *columnar.Schema, batches ...*columnar.Bat
 	return path
 }
 
-func firstPlan(t *testing.T, args Args, memory int64) (*lockstep.Plan, error) {
+func firstPlan(t *testing.T, args join.Args, memory int64) (*lockstep.Plan, error) {
 	args.On = []string{"key"}
 	encoded, _ := json.Marshal(args)
-	return Program.Plan(t.Context(), &lockstep.Saved{Args: encoded, Out: "/elsewhere/out", Ranks: 1, Limits: lockstep.Limits{Memory: memory}})
+	return join.Program.Plan(t.Context(), &lockstep.Saved{Args: encoded, Out: "/elsewhere/out", Ranks: 1, Limits: lockstep.Limits{Memory: memory}})
 }
 
 const rowsInDay = 10_000 // more than the planner looks at
@@ -61,8 +62,8 @@ func TestALookupKeepsAnOrderThatNoColumnShows(t *testing.T) {
 }
 
 func wantDaysInOrder(t *testing.T, times int) {
-	args, _ := json.Marshal(Args{Left: byDay(t, times), Right: rowsOf(100, unique).write(t), On: []string{"key"}, Plan: PlanLookup})
-	job := locksteptest.Run(t, Program, locksteptest.Options{Ranks: 2, Args: args})
+	args, _ := json.Marshal(join.Args{Left: byDay(t, times), Right: rowsOf(100, unique).write(t), On: []string{"key"}, Plan: join.PlanLookup})
+	job := locksteptest.Run(t, join.Program, locksteptest.Options{Ranks: 2, Args: args})
 	_, err := job.Wait()
 	must(t, err)
 	s, err := store.Open(t.Context(), job.Out)
@@ -103,7 +104,7 @@ func tinyGroups(t *testing.T, groups int) string {
 func TestALargeFooterTakesRoomFromThePartition(t *testing.T) {
 	var rooms []float64
 	for _, groups := range []int{1, 2000} {
-		first, err := firstPlan(t, Args{Left: tinyGroups(t, groups), Right: rowsOf(100, unique).write(t)}, 128*mib)
+		first, err := firstPlan(t, join.Args{Left: tinyGroups(t, groups), Right: rowsOf(100, unique).write(t)}, 128*mib)
 		must(t, err)
 		var task plan.Task
 		must(t, json.Unmarshal(first.Common, &task))
@@ -115,7 +116,7 @@ func TestALargeFooterTakesRoomFromThePartition(t *testing.T) {
 }
 
 func TestFootersThatWouldFillAWorkerAreRefused(t *testing.T) {
-	args := Args{Left: tinyGroups(t, 2000), Right: rowsOf(100, unique).write(t)}
+	args := join.Args{Left: tinyGroups(t, 2000), Right: rowsOf(100, unique).write(t)}
 	if _, err := firstPlan(t, args, 64*mib); err == nil || !strings.Contains(err.Error(), "more memory, or write the table with fewer row groups") {
 		t.Errorf("with little memory: %v", err)
 	}
@@ -127,13 +128,13 @@ func TestFootersThatWouldFillAWorkerAreRefused(t *testing.T) {
 }
 
 func TestFootersAreFittedAgainToSmallerWorkers(t *testing.T) {
-	first, err := firstPlan(t, Args{Left: tinyGroups(t, 2000), Right: rowsOf(100, unique).write(t)}, 64<<10*mib)
+	first, err := firstPlan(t, join.Args{Left: tinyGroups(t, 2000), Right: rowsOf(100, unique).write(t)}, 64<<10*mib)
 	must(t, err)
 	if bytes.Contains(first.Shares[0], []byte("large_footer")) {
 		t.Fatal("the footer is large for the first workers too")
 	}
 	resumed := func(memory int64) (*lockstep.Plan, error) {
-		return Program.Replan(t.Context(), &lockstep.Saved{Plan: first.Last(), Ranks: 1, Limits: lockstep.Limits{Memory: memory}})
+		return join.Program.Replan(t.Context(), &lockstep.Saved{Plan: first.Last(), Ranks: 1, Limits: lockstep.Limits{Memory: memory}})
 	}
 	next, err := resumed(128 * mib)
 	must(t, err)
