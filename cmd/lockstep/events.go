@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"lockstep/internal/spool"
+	"lockstep/internal/backlog"
 )
 
 // lastEvents is how long an interrupted command still waits for the reader of its events. It leaves time for an orderly end.
@@ -22,13 +22,13 @@ func openEvents(ctx context.Context, path string) (events io.Writer, end func(),
 	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 		return file, func() { file.Close() }, nil
 	}
-	spooled := spool.New(file, 0)
-	return spooled, func() {
+	queued := backlog.New(file, 0)
+	return queued, func() {
 		defer file.Close()
 		waiting, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 		defer giveUp()
 		defer context.AfterFunc(ctx, func() { time.AfterFunc(lastEvents, giveUp) })()
-		if err := spooled.Close(waiting); err != nil {
+		if err := queued.Close(waiting); err != nil {
 			fmt.Fprintln(os.Stderr, "lockstep: --events:", err)
 		}
 	}, nil

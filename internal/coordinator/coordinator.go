@@ -357,9 +357,9 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 			// The inputs are named before the plan looks at them. If it lists them again
 			// and they have changed, a later command is refused; the other way round, it
 			// would take a file that was never read for a part of the result.
-			stopTelling := c.tellAhead(ctx, log.Job, nil)
+			stopReflagging := c.tellAhead(ctx, log.Job, nil)
 			e.Inputs, err = submission.Inputs()
-			stopTelling()
+			stopReflagging()
 			if err != nil {
 				return refusal("%w", err)
 			}

@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lockstep/internal/backlog"
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/function"
 	"lockstep/internal/lab/network"
@@ -30,7 +31,6 @@ import (
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
-	"lockstep/internal/spool"
 )
 
 const (
@@ -98,13 +98,13 @@ func Init() {
 	}
 }
 
-// supervise runs a lab. What it has for its caller is spooled, so that a job goes on while that is stopped.
+// supervise runs a lab. What it has for its caller is queued, so that a job goes on while that is stopped.
 func supervise() error {
 	printed, stderr, err := os.Pipe()
 	if err != nil {
 		return err
 	}
-	notices, text := spool.New(os.Stdout, spool.Patience), spool.New(os.Stderr, spool.Patience)
+	notices, text := backlog.New(os.Stdout, backlog.Patience), backlog.New(os.Stderr, backlog.Patience)
 	var copying sync.WaitGroup
 	copying.Go(func() { _, _ = io.Copy(text, printed) })
 	sv := &supervisor{

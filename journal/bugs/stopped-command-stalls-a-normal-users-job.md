@@ -12,7 +12,7 @@
 
 ## The spool
 
-`internal/spool` replaces that queue. It stands wherever a job writes to its command: the lab's notices, what its processes print, and the events of a coordinator and of a launcher's worker.
+`internal/backlog` replaces that queue. It stands wherever a job writes to its command: the lab's notices, what its processes print, and the events of a coordinator and of a launcher's worker.
 A write waits until the reader has taken one, as with a pipe, but not for a reader that has taken nothing for half a second. The backlog goes to memory, and after 1 MiB to a file with no name.
 If `--events` is no regular file, the command spools that too and never waits, so a slow reader no longer delays what the command hears.
 
@@ -23,7 +23,7 @@ after an interrupt for 10 s, and it then says how many lines were left. With 1 G
 
 **What still needs the command.** It replaces a lost coordinator, runs a launcher's commands, and reads what those print. That is its work, so it is in the manual and not among the bugs.
 
-**Tests.** `test_a_job_finishes_while_its_command_is_stopped`, `test_a_job_finishes_before_its_events_are_read`, and those of `internal/spool`.
+**Tests.** `test_a_job_finishes_while_its_command_is_stopped`, `test_a_job_finishes_before_its_events_are_read`, and those of `internal/backlog`.
 
 ## A stopped command that died as it woke
 

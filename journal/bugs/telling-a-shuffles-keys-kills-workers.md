@@ -15,4 +15,4 @@ Keys that a lookup has kept are used only if they fit that bound, so that all ma
 
 **Cost.** That check is left out for a wave that was planned for larger workers. The one at the end of the step remains.
 
-**Test.** `TestATellingRemembersNoMoreKeysThanItHasRoomForWhetherItReadsThemOrNot`.
+**Test.** `TestAReflaggingRemembersNoMoreKeysThanItHasRoomForWhetherItReadsThemOrNot`.

@@ -10,4 +10,4 @@ A round that sent keys again for lost match flags had all of them, however long 
 
 **Cost.** A few more ranges in the planner's state after a fault.
 
-**Test.** `TestATellingThatIsTooLongGetsFewerMorselsAndNoneThatAllBucketsHaveHeard`. `TestPassesThatAreMadeSmallerStillReachEveryBucketOnce` draws such rounds among other faults.
+**Test.** `TestAReflaggingThatIsTooLongGetsFewerMorselsAndNoneThatAllBucketsHaveHeard`. `TestPassesThatAreMadeSmallerStillReachEveryBucketOnce` draws such rounds among other faults.

@@ -129,7 +129,7 @@ func (p *probes) begin(r *lockstep.Round) *step {
 		s.ranks, s.memory = r.Ranks(), r.Memory()
 	}
 	mark(s.recoveries, resized, s.ranks != r.Ranks() || s.memory != r.Memory())
-	mark(s.recoveries, telling, has(task, plan.Telling))
+	mark(s.recoveries, reflagging, has(task, plan.Reflagging))
 	mark(s.recoveries, leftover, task.CatchesUp || slices.ContainsFunc(task.Work, func(w plan.Work) bool { return w.Again != nil }))
 	s.scans, s.shuffles = s.scans || has(task, plan.Scanning), s.shuffles || has(task, plan.Loading)
 	mark(s.paths, fallBack, s.scans && s.shuffles)

@@ -43,7 +43,7 @@ type recovery string
 const (
 	secondCopy   recovery = "second copy"
 	leftover     recovery = "leftover round"
-	telling      recovery = "telling"
+	reflagging   recovery = "reflagging"
 	remadeMorsel          = recovery(rare.RemadeMorsel)
 	rollback     recovery = "rollback"
 	newPlan      recovery = "new plan"
@@ -54,7 +54,7 @@ var (
 	joins      = []kind{inner, left, right, full, semi, anti}
 	kinds      = append(slices.Clone(joins), groups, sorts)
 	paths      = []path{earlyGrouping, sifting, mirroring, slabs, copiedChunks, heavyKeys, broadcast, spill, fallBack}
-	recoveries = []recovery{secondCopy, leftover, telling, remadeMorsel, rollback, newPlan, resized}
+	recoveries = []recovery{secondCopy, leftover, reflagging, remadeMorsel, rollback, newPlan, resized}
 )
 
 // A route is a path in a step of some kind.
@@ -85,7 +85,7 @@ func (r route) isPossible() bool {
 
 func (p pair) isPossible() bool {
 	mayHaveFlags := slices.Contains(joins, p.kind) && p.route != route{inner, sifting} && p.route != route{inner, earlyGrouping}
-	return p.route.isPossible() && (p.recovery != telling || mayHaveFlags)
+	return p.route.isPossible() && (p.recovery != reflagging || mayHaveFlags)
 }
 
 // routes returns those that are possible.

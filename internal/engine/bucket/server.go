@@ -70,8 +70,8 @@ const mostRefetchCalls, leastRefetches = 1024, 2
 type holding struct {
 	*Table
 	ready *task
-	// whole says that no pass is half in. Only then can a later round have the table, from the round validFrom on.
-	whole     bool
+	// complete says that no pass is half in. Only then can a later round have the table, from the round validFrom on.
+	complete  bool
 	validFrom int
 }
 
@@ -150,7 +150,7 @@ func (s *Server) end() map[split.BucketSpan]*holding {
 // A round that is done again may have been planned anew, so what it had filled is of no use.
 func (s *Server) canUse(h *holding) bool {
 	switch {
-	case !h.whole || h.overflowed() || h.validFrom > s.Round.Number(), h.Groups != nil && h.set.Padded != s.Set.Padded:
+	case !h.complete || h.overflowed() || h.validFrom > s.Round.Number(), h.Groups != nil && h.set.Padded != s.Set.Padded:
 		return false
 	case !s.fills(h.buckets):
 		return true
@@ -166,7 +166,7 @@ func (s *Server) expectedRows(buckets split.BucketSpan) float64 {
 }
 
 func (s *Server) newHolding(buckets split.BucketSpan) *holding {
-	return &holding{Table: newTable(s.Set, buckets, s.expectedRows(buckets), s.Sizes.Room(s.Round.Memory())), ready: newTask(), whole: true}
+	return &holding{Table: newTable(s.Set, buckets, s.expectedRows(buckets), s.Sizes.Room(s.Round.Memory())), ready: newTask(), complete: true}
 }
 
 func (s *Server) fills(buckets split.BucketSpan) bool {
@@ -177,7 +177,7 @@ func (s *Server) fills(buckets split.BucketSpan) bool {
 func change(validFrom int, do func() error, holdings ...*holding) error {
 	err := do()
 	for _, h := range holdings {
-		h.whole, h.validFrom = err == nil, max(h.validFrom, validFrom)
+		h.complete, h.validFrom = err == nil, max(h.validFrom, validFrom)
 	}
 	return err
 }
@@ -300,7 +300,7 @@ func (s *Server) standIn(buckets split.BucketSpan) *holding {
 		err := s.copy(h)
 		if s.Pool.spare.used.Add(-buffers); h.ready.end(err) != nil {
 			s.Pool.spare.used.Add(-h.reserved)
-			*h.Table, h.whole = Table{}, false
+			*h.Table, h.complete = Table{}, false
 		}
 	})
 	return h

@@ -134,7 +134,7 @@ func (q *Query) GiveUp(why Shortage, room Room) error {
 	switch others := func(s Set) bool { return s.Name != set.Name && (s.Key != nil || s.Scale != 0) }; {
 	case n.Map != nil:
 		return errNoRoom("the sample of a sort")
-	case set.Whole != nil && !n.Join.FewKeys:
+	case set.BroadcastPipe != nil && !n.Join.FewKeys:
 		verdict = notBroadcast
 	case slices.ContainsFunc(q.Step.Sets, others) && n.Holding.Verdict < notBeside:
 		verdict = notBeside

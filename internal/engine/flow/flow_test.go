@@ -197,7 +197,7 @@ func TestASelectiveJoinIsSiftedByItsBroadcastKeys(t *testing.T) {
 	if err == nil {
 		err = q.Done([]Size{spooled}, room)
 	}
-	if err != nil || len(q.Step.Probe.Operators) == 0 || q.Step.Sets[q.Step.Probe.Operators[0].Lookup.Set].Whole == nil {
+	if err != nil || len(q.Step.Probe.Operators) == 0 || q.Step.Sets[q.Step.Probe.Operators[0].Lookup.Set].BroadcastPipe == nil {
 		t.Errorf("its probe rows are not first looked up in a broadcast: %v", err)
 	}
 }
@@ -268,7 +268,7 @@ func TestASetThatAStepHasDroppedIsFilledAgain(t *testing.T) {
 	var last []Set
 	for ranks := 4; err == nil && q.Step != nil; ranks = 6 { // Only on 4 is table 2 broadcast.
 		for _, set := range q.Step.Sets[Passing+1:] {
-			if set.Whole == nil && !slices.ContainsFunc(last, func(s Set) bool { return s.Name == set.Name }) {
+			if set.BroadcastPipe == nil && !slices.ContainsFunc(last, func(s Set) bool { return s.Name == set.Name }) {
 				t.Errorf("a %s needs set %d, which the step before did not have", q.Step.Label, set.Name)
 			}
 		}

@@ -208,8 +208,8 @@ func (m *model) do(s *Step) ([]Size, *Shortage) {
 	for _, id := range append(upTo(len(s.Sets))[Passing+1:], int(Own)) {
 		set := &s.Sets[id]
 		switch {
-		case set.Whole != nil:
-			m.sets[id] = m.pipe(set.Whole)
+		case set.BroadcastPipe != nil:
+			m.sets[id] = m.pipe(set.BroadcastPipe)
 		case id > 0:
 			m.sets[id] = m.kept[set.Name]
 		case s.Build != nil:
@@ -219,7 +219,7 @@ func (m *model) do(s *Step) ([]Size, *Shortage) {
 		for _, r := range m.sets[id] {
 			for rank := range used {
 				if set.Scale != 0 && rank == place.BucketOf(uint64(r[len(r)-1])*set.Scale, len(used)) ||
-					set.Key != nil && (set.Whole != nil || rank == place.BucketOf(hash(r[set.Key[0]], 0), len(used))) {
+					set.Key != nil && (set.BroadcastPipe != nil || rank == place.BucketOf(hash(r[set.Key[0]], 0), len(used))) {
 					used[rank] += plan.Footprint(1, rowBytes)
 				}
 			}
@@ -263,11 +263,11 @@ func (m *model) do(s *Step) ([]Size, *Shortage) {
 func runnable(s *Step) error {
 	asks := func(operators []plan.Operator) bool {
 		return slices.ContainsFunc(operators, func(o plan.Operator) bool {
-			return o.Lookup != nil && o.Lookup.Set != Own && s.Sets[o.Lookup.Set].Whole == nil
+			return o.Lookup != nil && o.Lookup.Set != Own && s.Sets[o.Lookup.Set].BroadcastPipe == nil
 		})
 	}
 	for _, set := range s.Sets {
-		if set.Whole != nil && asks(set.Whole.Operators) {
+		if set.BroadcastPipe != nil && asks(set.BroadcastPipe.Operators) {
 			return fmt.Errorf("the broadcast %d asks other ranks", set.Name)
 		}
 	}

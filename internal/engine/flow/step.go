@@ -52,6 +52,6 @@ type Pipe struct {
 // A Set lacks what the planner decides: Buckets, Saved, Grids and Broadcast.
 type Set struct {
 	plan.Set
-	// Whole, if not nil, is the rows of a set that is broadcast.
-	Whole *Pipe `json:",omitempty"`
+	// BroadcastPipe, if not nil, is the rows of a set that is broadcast.
+	BroadcastPipe *Pipe `json:"Whole,omitempty"`
 }

@@ -102,7 +102,7 @@ func (o *Outcomes) Add(other Outcomes) {
 func (o *Outcomes) Rows() int64 { return o.Matched + o.Unmatched + o.Rejected }
 
 // Flags are the match flags of all undecided buckets of a set that a rank was given. They have those of its Share, those of
-// its Loading and its Telling if they are Done, and the keys of the round's Scanning.
+// its Loading and its Reflagging if they are Done, and the keys of the round's Scanning.
 type Flags struct {
 	Set   SetID
 	Where []byte

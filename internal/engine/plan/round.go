@@ -20,14 +20,14 @@ type Task struct {
 	// Epoch changes when the query begins anew. Nothing that a worker keeps from another epoch is of any use.
 	Epoch int
 	Sizes Sizes
-	// Rationed says that a worker has been killed for its memory. Sets then have the room of one with Sizes.PlannedFor, whatever the worker has.
-	Rationed bool `json:",omitempty"`
+	// Capped says that a worker has been killed for its memory. Sets then have the room of one with Sizes.PlannedFor, whatever the worker has.
+	Capped bool `json:"Rationed,omitempty"`
 	// Position is added to that of each ordered file, so that it comes after those of earlier steps. A step has as many as its probe rows and its buckets, and one more.
 	Position int64 `json:",omitempty"`
 	// ThroughStore says that ranks exchange by collectives, in which all take part. Nobody is then Away, and only a lookup's rows are left for being late.
 	ThroughStore bool `json:",omitempty"`
 	// Away are the ranks that are given nothing, because they have no worker or have been late. The morsels of a Filling
-	// that is done again, or of a Telling, stay in their shares all the same, since their second makers may have kept those.
+	// that is done again, or of a Reflagging, stay in their shares all the same, since their second makers may have kept those.
 	Away Ranges `json:",omitempty"`
 	// Work is in an order in which each needs only those before it. A Share's Morsels and a Result's Done are in the same order.
 	Work []Work
@@ -61,7 +61,7 @@ type Work struct {
 	Expected float64 `json:",omitempty"`
 	// Remaking is about how long a rank needs for one morsel of a Filling, beside its own work.
 	Remaking time.Duration `json:",omitempty"`
-	// ID names a Filling or a Telling. Two rounds have the same only if its morsels give the same pieces in both.
+	// ID names a Filling or a Reflagging. Two rounds have the same only if its morsels give the same pieces in both.
 	ID uint64 `json:",omitempty"`
 	// Again is set if an earlier round has had this Filling. Its morsels are made with these sizes, in place of the Task's, and only if they are asked for.
 	Again *Sizes `json:",omitempty"`
@@ -92,8 +92,8 @@ const (
 	Loading Action = "load"
 	// Scanning runs a stage from a Scan to a Write. Each of the Makers takes its own morsels through it, which are one range of rows.
 	Scanning Action = "scan"
-	// Telling sets the match flags that a Scanning's lookup has lost: the servers of Buckets fetch only keys from the Makers.
-	Telling Action = "tell"
+	// Reflagging sets the match flags that a Scanning's lookup has lost: the servers of Buckets fetch only keys from the Makers.
+	Reflagging Action = "tell"
 	// Deciding counts the rows of Buckets with and without a partner, and runs the stage that loads them, if there is one.
 	// It is in every round that has all the lookups that remain. A server does it only if it has heard all of this round's keys.
 	Deciding Action = "decide"
@@ -120,7 +120,7 @@ type Morsel struct {
 	Pieces []Piece `json:",omitempty"`
 	// Stay is the partition for its rows that may go to any. It is the same whoever makes the morsel.
 	Stay int `json:",omitempty"`
-	// Asked, unless it is zero, is the key.Keys.Sum of the distinct keys that its Scanning has asked for. A Telling must tell just those.
+	// Asked, unless it is zero, is the key.Keys.Sum of the distinct keys that its Scanning has asked for. A Reflagging must tell just those.
 	Asked uint64 `json:",omitempty"`
 }
 

@@ -120,7 +120,7 @@ func (p *step) sampling() lockstep.Phase {
 	phase := lockstep.Phase{AllToAlls: 1}
 	for side, rows := range p.rest(joining).rows {
 		t := &p.Sides[side]
-		phase.Read += int64(min(rows, sample.Whole) * t.KeyBytes)
+		phase.Read += int64(min(rows, sample.SmallSplit) * t.KeyBytes)
 		phase.Requests += 2 * min(len(t.table.Catalog.Groups)/p.ranks()+1, sample.Windows) // with their footers
 	}
 	return phase

@@ -178,7 +178,7 @@ func (j *job) foresee() (steps []foreseen, _ error) {
 				}
 			}
 			for _, set := range spec.Sets[flow.Passing+1:] {
-				if set.Whole == nil {
+				if set.BroadcastPipe == nil {
 					p.Kept[set.Name] = keptSet{Set: set.Set, Footprint: plan.Footprint(set.Rows, set.Rows*set.RowBytes)}
 				}
 			}

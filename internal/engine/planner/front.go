@@ -67,7 +67,7 @@ func (f Front) Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, err
 		}
 		return j.next(ctx)
 	}
-	return f.withRation(s, func(j *job) (*lockstep.Plan, error) {
+	return f.withMemoryCap(s, func(j *job) (*lockstep.Plan, error) {
 		if err := cmp.Or(lockstep.Fatal(j.checkNames()), j.takeResults(ctx)); err != nil {
 			return nil, err
 		}
@@ -78,7 +78,7 @@ func (f Front) Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, err
 // Replan plans a round again that was too much for a worker, or planned for other workers. The planner's state moves on only
 // when a round is saved, so the same rows are still to be read.
 func (f Front) Replan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-	return f.withRation(s, func(j *job) (*lockstep.Plan, error) {
+	return f.withMemoryCap(s, func(j *job) (*lockstep.Plan, error) {
 		if err := cmp.Or(j.Setting.Check(s.Ranks), j.checkTables()); err != nil {
 			return nil, lockstep.Refuse(err)
 		}

@@ -16,7 +16,7 @@
 // A step plans the rounds of one flow.Step:
 //
 //	step.go      its estimates, and its next round
-//	feed.go      its build and probe table, and pilot.go their samples
+//	side.go      its build and probe table, and pilot.go their samples
 //	query.go     its stages and sets
 //	phase.go     what the next round does
 //	cost.go      what a round costs, and so which plan, how many waves and how many rounds
@@ -85,14 +85,14 @@ type setting struct {
 	Seed    uint64
 	MaxRows int64 // unless the job says otherwise
 	// Footers is the memory that large footers take from a worker's sets.
-	Footers int64
-	Output  output
-	Ration  ration
+	Footers   int64
+	Output    output
+	MemoryCap memoryCap
 	// Bulky is set once a plan.Result has been.
 	Bulky bool
 
 	saved *lockstep.Saved
-	// realMemory is the workers', where saved has their ration.
+	// realMemory is the workers', where saved has their cap.
 	realMemory int64
 }
 
@@ -225,8 +225,8 @@ func unpack(packed []byte, value any) error {
 	return gob.NewDecoder(flate.NewReader(bytes.NewReader(packed))).Decode(value)
 }
 
-// resume returns the job as it was when it made the last plan, but for its ration.
-func resume(s *lockstep.Saved, leastRation int64) (*job, error) {
+// resume returns the job as it was when it made the last plan, but for its cap.
+func resume(s *lockstep.Saved, leastCap int64) (*job, error) {
 	j, catalogs := newJob(s), map[int]catalog{}
 	err := errors.Join(unpack(s.Plan.State, j), unpack(s.Plan.Constant, &catalogs))
 	for number, t := range j.Tables {
@@ -238,11 +238,11 @@ func resume(s *lockstep.Saved, leastRation int64) (*job, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the last round's plan: %w", err)
 	}
-	j.Setting.Ration.Least = max(j.Setting.Ration.Least, leastRation)
+	j.Setting.MemoryCap.Least = max(j.Setting.MemoryCap.Least, leastCap)
 	if s.Crashed {
-		j.Setting.Ration.halve(s.Memory)
+		j.Setting.MemoryCap.halve(s.Memory)
 	}
-	if j.Setting.saved = j.Setting.Ration.apply(*s); j.Setting.saved.Memory != s.Plan.Memory {
+	if j.Setting.saved = j.Setting.MemoryCap.apply(*s); j.Setting.saved.Memory != s.Plan.Memory {
 		j.fitFooters()
 	}
 	j.link(j.Step, j.spec())

@@ -222,7 +222,7 @@ func (p *step) buildMemory() float64 {
 // broadcastMemory returns what each rank needs for the sets that it holds whole.
 func (p *step) broadcastMemory() (bytes float64) {
 	for id, set := range p.spec.Sets {
-		if set.Whole != nil {
+		if set.BroadcastPipe != nil {
 			bytes += p.footprint(plan.SetID(id))
 		}
 	}
@@ -234,7 +234,7 @@ func (p *step) footprint(id plan.SetID) float64 {
 	switch set := &p.spec.Sets[id]; {
 	case id == flow.Own:
 		return plan.Footprint(p.Held*p.Fullest, p.Held*p.Fullest*p.Sides[skew.Build].RowBytes)
-	case set.Whole != nil:
+	case set.BroadcastPipe != nil:
 		return plan.Footprint(set.Rows, set.Rows*set.RowBytes)
 	default:
 		return p.Kept[set.Name].Footprint * p.Fullest

@@ -47,7 +47,7 @@ func (p *step) query() plan.Query {
 	for at, pipe := range pipesOf(s) {
 		scan, t := pipe.Scan.Scan, p.tables[at]
 		scan.Table, q.Tables[at] = at, t.Table
-		q.Tables[at].Admitted = t.Spooled && p.job.isRationed() // But for the ration, these rows might never have been read back.
+		q.Tables[at].Admitted = t.Spooled && p.job.isCapped() // But for the cap, these rows might never have been read back.
 		if at < len(scans) {
 			scans[at].Scan = &scan
 			continue

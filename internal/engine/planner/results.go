@@ -66,7 +66,7 @@ func (p *step) take(results []plan.Result) (t taken, err error) {
 // would have fitted but for what the rank held besides: the buckets of ranks that were away, or buffers that a low estimate gave their room to.
 func (p *step) takeOverflow(o plan.Overflow) taken {
 	work, need := p.Progress.Dealt.Work[0], o.Footprint
-	if p.spec.Sets[o.Set].Whole != nil {
+	if p.spec.Sets[o.Set].BroadcastPipe != nil {
 		return taken{void: true, shortage: &flow.Shortage{Set: o.Set, Footprint: need}}
 	}
 	t := taken{void: true, anew: work.Action == plan.Filling && work.Set == flow.Own}
@@ -121,7 +121,7 @@ func (p *step) shrinkWaves(set plan.SetID, oneKey bool) *flow.Shortage {
 // asked returns the sets about which a probe row's rank asks others, in order.
 func (p *step) asked() (sets []plan.SetID) {
 	for _, o := range p.spec.Paired {
-		if o.Lookup != nil && p.spec.Sets[o.Lookup.Set].Whole == nil {
+		if o.Lookup != nil && p.spec.Sets[o.Lookup.Set].BroadcastPipe == nil {
 			sets = append(sets, o.Lookup.Set)
 		}
 	}

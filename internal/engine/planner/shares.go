@@ -12,10 +12,10 @@ import (
 )
 
 // Offsets relates its rows to their bytes.
-func (t *feed) Offsets() *split.Offsets { return t.table.Catalog.offsets() }
+func (t *sideTable) Offsets() *split.Offsets { return t.table.Catalog.offsets() }
 
 // Splits divides it among so many ranks.
-func (t *feed) Splits(ranks int) []split.Span {
+func (t *sideTable) Splits(ranks int) []split.Span {
 	if files := t.wholeFiles(ranks); files != nil {
 		return files
 	}
@@ -32,7 +32,7 @@ const mostLarger = 1.125
 
 // wholeFiles gives each file to a rank of its own, if none is much larger than a share.
 // Half a file and half of the next would take two requests, and one more for a footer.
-func (t *feed) wholeFiles(ranks int) []split.Span {
+func (t *sideTable) wholeFiles(ranks int) []split.Span {
 	if !t.WholeFiles || len(t.table.Catalog.Files) > ranks {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 }
 
 // fetches cuts a morsel's files into pieces of one request each, and says which are fetched ahead. A lookup holds all of those at once.
-func (t *feed) fetches(files []plan.Piece, z *plan.Sizes, atOnce bool) (pieces []plan.Piece) {
+func (t *sideTable) fetches(files []plan.Piece, z *plan.Sizes, atOnce bool) (pieces []plan.Piece) {
 	offsets, held := t.table.Catalog.offsets(), int64(0)
 	for _, file := range files {
 		if t.table.Partial && !file.IsSmall() {

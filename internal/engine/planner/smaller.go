@@ -12,18 +12,18 @@ import (
 
 // A round that was too much for a worker, in time or in memory, is never tried again as it was. See journal/smaller-before-again.md.
 
-// A ration is the Memory that plans may use, since workers that Had so much were killed for theirs. The zero value is no limit.
+// A memoryCap is the Memory that plans may use, since workers that Had so much were killed for theirs. The zero value is no limit.
 // It never falls below Least, since less has proved too little.
-type ration struct{ Memory, Had, Least int64 }
+type memoryCap struct{ Memory, Had, Least int64 }
 
 // halve is for a worker that was killed. Below a quarter, or the smallest worker's, a job would crawl and gain next to nothing.
-func (r *ration) halve(memory int64) {
+func (c *memoryCap) halve(memory int64) {
 	const leastPart, smallestWorker = 4, 64 * plan.MiB
-	*r = ration{min(max(r.of(memory)/2, memory/leastPart, smallestWorker), memory), memory, r.Least}
+	*c = memoryCap{min(max(c.of(memory)/2, memory/leastPart, smallestWorker), memory), memory, c.Least}
 }
 
-// withRation resumes a job, and has it make a plan. Only the workers' real memory may fail a job, so a ration that would is doubled.
-func (f Front) withRation(s *lockstep.Saved, next func(*job) (*lockstep.Plan, error)) (*lockstep.Plan, error) {
+// withMemoryCap resumes a job, and has it make a plan. Only the workers' real memory may fail a job, so a cap that would is doubled.
+func (f Front) withMemoryCap(s *lockstep.Saved, next func(*job) (*lockstep.Plan, error)) (*lockstep.Plan, error) {
 	for least := int64(0); ; {
 		j, err := resume(s, least)
 		if err != nil {
@@ -39,29 +39,31 @@ func (f Front) withRation(s *lockstep.Saved, next func(*job) (*lockstep.Plan, er
 }
 
 // of returns what plans may use of workers with so much memory. Larger ones than were killed get a new chance.
-func (r *ration) of(memory int64) int64 {
-	if memory > r.Had {
+func (c *memoryCap) of(memory int64) int64 {
+	if memory > c.Had {
 		return memory
 	}
-	return min(max(r.Memory, r.Least), memory)
+	return min(max(c.Memory, c.Least), memory)
 }
 
-// apply returns a copy of s whose workers have only the ration.
-func (r *ration) apply(s lockstep.Saved) *lockstep.Saved {
-	if memory := r.of(s.Memory); memory < s.Memory {
+// apply returns a copy of s whose workers have only the cap.
+func (c *memoryCap) apply(s lockstep.Saved) *lockstep.Saved {
+	if memory := c.of(s.Memory); memory < s.Memory {
 		s.Memory, s.ReplayBuffer = memory, int64(float64(s.ReplayBuffer)*float64(memory)/float64(s.Memory))
 	}
 	return &s
 }
 
-// isRationed reports whether the job is planned for less memory than its workers may have.
-func (s *setting) isRationed() bool { return s.saved.Memory <= max(s.Ration.Memory, s.Ration.Least) }
+// isCapped reports whether the job is planned for less memory than its workers may have.
+func (s *setting) isCapped() bool {
+	return s.saved.Memory <= max(s.MemoryCap.Memory, s.MemoryCap.Least)
+}
 
-// isHeldBack reports whether it is rationed, and the ration could still grow.
+// isHeldBack reports whether it is capped, and the cap could still grow.
 func (s *setting) isHeldBack() bool { return s.saved.Memory < s.realMemory }
 
 // keepsRowsInPlace reports whether the step must not choose a shuffle. That has room only for
-// smaller rows than a lookup has, and neither a ration nor a spill may fail a job for a row that would have fitted.
+// smaller rows than a lookup has, and neither a cap nor a spill may fail a job for a row that would have fitted.
 func (p *step) keepsRowsInPlace() bool {
 	if p.tables[skew.Probe].Spooled {
 		return p.job.Bulky
@@ -120,7 +122,7 @@ func (p *step) giveUpBuckets() bool {
 func (p *step) giveUpBroadcast() bool {
 	largest := max(p.Reads, plan.MiB)
 	for id, set := range p.spec.Sets {
-		if t := p.tables[id]; set.Whole != nil && set.Key != nil && float64(t.Rows)*t.Stored > largest {
+		if t := p.tables[id]; set.BroadcastPipe != nil && set.Key != nil && float64(t.Rows)*t.Stored > largest {
 			largest, p.GivesUp = float64(t.Rows)*t.Stored, &flow.Shortage{Set: plan.SetID(id)}
 		}
 	}

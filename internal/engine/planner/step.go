@@ -27,7 +27,7 @@ type step struct {
 	Spools map[int]*Table
 	// Kept has the sets that earlier steps have filled for it, by flow's names.
 	Kept  map[int]keptSet
-	Sides [2]feed
+	Sides [2]sideTable
 
 	// Combines says that a rank sends one row for each build key that it reads, with a count of the
 	// rows that it stands for. That is all that a semi or anti join needs of its right table.
@@ -169,7 +169,7 @@ func (p *step) sample(ctx context.Context) error {
 func (p *step) begin(expected *cardinality.Estimate) {
 	for side := range skew.Side(len(p.Sides)) {
 		if pipe, key, against := p.keyed(side); pipe != nil {
-			p.Sides[side] = newFeed(p.tables[side], pipe, key, against)
+			p.Sides[side] = newSideTable(p.tables[side], pipe, key, against)
 		}
 	}
 	s, build, probe, ranks := p.spec, &p.Sides[skew.Build], &p.Sides[skew.Probe], float64(p.saved.Ranks)
@@ -224,7 +224,7 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	if p.Phase != finishing {
 		p.Phase = p.nextPhase()
 	}
-	task := plan.Task{ThroughStore: p.viaStore(), Epoch: p.Progress.Epoch, Away: p.Progress.Away, Position: p.Position, Rationed: p.job.isRationed()}
+	task := plan.Task{ThroughStore: p.viaStore(), Epoch: p.Progress.Epoch, Away: p.Progress.Away, Position: p.Position, Capped: p.job.isCapped()}
 	var shares []plan.Share
 	switch p.Phase {
 	case undoing:
@@ -301,7 +301,7 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 	if probe := &p.Progress.Tables[skew.Probe]; p.Phase == probing && probe.Rounds > 0 && probe.Open == nil {
 		round.Left = round.Takes * time.Duration(rounds)
 	}
-	if set := &p.Progress.Set; !p.Progress.Dealt.HasNewRows() && set.TellingHalvings+set.DecidingHalvings > 0 {
+	if set := &p.Progress.Set; !p.Progress.Dealt.HasNewRows() && set.ReflaggingHalvings+set.DecidingHalvings > 0 {
 		round.Takes, round.Left = 0, 0 // The cost function has been wrong about such rounds, so the last one is the better guess.
 	}
 	return shares, nil

@@ -34,7 +34,7 @@ func pipesOf(s *flow.Step) iter.Seq2[int, *flow.Pipe] {
 	return func(yield func(int, *flow.Pipe) bool) {
 		pipes := []*flow.Pipe{skew.Build: s.Build, skew.Probe: s.Probe}
 		for _, set := range s.Sets[len(pipes):] {
-			pipes = append(pipes, set.Whole)
+			pipes = append(pipes, set.BroadcastPipe)
 		}
 		for at, pipe := range pipes {
 			if pipe != nil && !yield(at, pipe) {

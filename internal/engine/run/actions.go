@@ -21,12 +21,12 @@ import (
 )
 
 // given returns the rank's ranges among the buckets of some work. Rows that pass have as many buckets as the step's own set.
-func (s *step) given(w *plan.Work) []split.BucketSpan {
+func (s *rankRound) given(w *plan.Work) []split.BucketSpan {
 	return s.buckets.Layout.Given(s.rank, w.Buckets)
 }
 
 // keepSets gets the rank's sets, and saves what the round fills its buckets with.
-func (s *shift) keepSets(ctx context.Context) error {
+func (s *ownWork) keepSets(ctx context.Context) error {
 	var saving errgroup.Group
 	if at := s.filling(s.buckets.ID); at >= 0 && !s.round.Replaying() {
 		saving.Go(func() (err error) {
@@ -35,10 +35,10 @@ func (s *shift) keepSets(ctx context.Context) error {
 		})
 	}
 	err := s.held(ctx)
-	if s.whole = err == nil; s.whole || errors.Is(err, bucket.ErrOverflow) {
+	if s.complete = err == nil; s.complete || errors.Is(err, bucket.ErrOverflow) {
 		s.result.Overflow, s.result.Loading = s.overflow(), s.loading()
 	}
-	if s.whole && s.buckets.Filling != nil {
+	if s.complete && s.buckets.Filling != nil {
 		s.mark(plan.MarkBuilt)
 	}
 	return cmp.Or(err, saving.Wait())
@@ -51,7 +51,7 @@ func outcomes(m *pair.Matcher) plan.Outcomes {
 
 // receive fetches a fill's pieces for the rank's buckets among some work's, and sets the flags of their bare keys. It
 // calls each with their frames of rows, and the place of their buckets among those that the rank was given.
-func (s *shift) receive(ctx context.Context, at int, each func(table int, frame []byte) error) (count plan.Count, err error) {
+func (s *ownWork) receive(ctx context.Context, at int, each func(table int, frame []byte) error) (count plan.Count, err error) {
 	f, ranges := s.fills[at], s.given(&s.Work[at])
 	if err = s.held(ctx); errors.Is(err, bucket.ErrOverflow) {
 		f.from.Refuse() // Others should not go on in vain.
@@ -80,9 +80,9 @@ func (s *shift) receive(ctx context.Context, at int, each func(table int, frame 
 	return count, err
 }
 
-// tell is a Telling.
-func (s *shift) tell(ctx context.Context) error {
-	at := s.find(plan.Telling)
+// tell is a Reflagging.
+func (s *ownWork) tell(ctx context.Context) error {
+	at := s.find(plan.Reflagging)
 	if at < 0 {
 		return nil
 	}
@@ -95,7 +95,7 @@ func (s *shift) tell(ctx context.Context) error {
 }
 
 // load is a Loading: it looks rows up in the rank's own buckets as they arrive.
-func (s *shift) load(ctx context.Context) error {
+func (s *ownWork) load(ctx context.Context) error {
 	at := s.find(plan.Loading)
 	if at < 0 {
 		return nil
@@ -171,7 +171,7 @@ func (a *arrivedKeys) record(keys *key.Keys, numbers []int32) {
 }
 
 // decide is a Deciding. Its files come after those of the rows that were looked up.
-func (s *shift) decide(ctx context.Context, at int) error {
+func (s *ownWork) decide(ctx context.Context, at int) error {
 	if s.buckets.Set.Placed {
 		return s.gather(ctx, at)
 	}
@@ -205,7 +205,7 @@ func (s *shift) decide(ctx context.Context, at int) error {
 }
 
 // gather is the Deciding of a set that has places. It merges or sorts each run of adjacent buckets.
-func (s *shift) gather(ctx context.Context, at int) error {
+func (s *ownWork) gather(ctx context.Context, at int) error {
 	var runs plan.Ranges
 	var buckets []op.Rows
 	var rows int64
@@ -231,7 +231,7 @@ func (s *shift) gather(ctx context.Context, at int) error {
 }
 
 // give takes some rows through a stage's operators from one on, to its output.
-func (s *shift) give(ctx context.Context, out *output, from int, at split.PositionSpan, rows op.Rows) error {
+func (s *ownWork) give(ctx context.Context, out *output, from int, at split.PositionSpan, rows op.Rows) error {
 	operators, err := s.pipe(ctx, out.stage, from, len(out.stage.Operators), &s.Sizes)
 	if err != nil {
 		return err
@@ -240,9 +240,9 @@ func (s *shift) give(ctx context.Context, out *output, from int, at split.Positi
 }
 
 // writeEmpty is a Finishing.
-func (s *step) writeEmpty(ctx context.Context, at int) error {
+func (s *rankRound) writeEmpty(ctx context.Context, at int) error {
 	if len(s.share.Morsels[at]) == 0 {
 		return nil
 	}
-	return (&shift{step: s}).write(ctx, at, 0, func(out *output) (plan.Done, error) { return plan.Done{}, out.files.(*write.Sink).WriteEmpty() })
+	return (&ownWork{rankRound: s}).write(ctx, at, 0, func(out *output) (plan.Done, error) { return plan.Done{}, out.files.(*write.Sink).WriteEmpty() })
 }

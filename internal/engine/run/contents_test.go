@@ -86,8 +86,8 @@ func (b sabotage) program(epochs int) lockstep.Program {
 		must(0, exactjson.Unmarshal(r.Common(), &task))
 		network := garbling{Round: r}
 		if at := slices.IndexFunc(task.Work, func(w plan.Work) bool { return w.Action == b.garbled }); at >= 0 && task.Epoch < epochs {
-			if b.garbled != plan.Telling {
-				at = (&step{Task: task}).filling(task.Work[at].Set)
+			if b.garbled != plan.Reflagging {
+				at = (&rankRound{Task: task}).filling(task.Work[at].Set)
 			}
 			network.fill = task.Work[at].ID
 		}
@@ -141,9 +141,9 @@ func TestAJobFailsIfTheContentsOfAStepDoNotAddUpTwice(t *testing.T) {
 	}
 }
 
-func TestATellingFailsIfItsKeysAreNotHeardAsTheyWereTold(t *testing.T) {
+func TestAReflaggingFailsIfItsKeysAreNotHeardAsTheyWereTold(t *testing.T) {
 	t.Parallel()
-	_, _, err := newWorld(t, lockstep.ExchangeDirect).rightJoin(sabotage{by: planner.PlanLookup, losesReport: true, garbled: plan.Telling}, 1)
+	_, _, err := newWorld(t, lockstep.ExchangeDirect).rightJoin(sabotage{by: planner.PlanLookup, losesReport: true, garbled: plan.Reflagging}, 1)
 	if !strings.Contains(fmt.Sprint(err), "not those that were told") {
 		t.Errorf("it ended with %v", err)
 	}

@@ -23,25 +23,25 @@ import (
 )
 
 // filling returns the place of the round's Filling of a set, or -1.
-func (s *step) filling(id plan.SetID) int {
+func (s *rankRound) filling(id plan.SetID) int {
 	return slices.IndexFunc(s.Work, func(w plan.Work) bool { return w.Action == plan.Filling && w.Set == id })
 }
 
-// addFills makes the rank a maker for the round's Fillings and its Telling.
-func (s *step) addFills(ctx context.Context) {
+// addFills makes the rank a maker for the round's Fillings and its Reflagging.
+func (s *rankRound) addFills(ctx context.Context) {
 	exchange := shuffle.New(ctx, s.asker, s.pieces)
-	s.fills = map[int]*feed{}
+	s.fills = map[int]*filler{}
 	for at, w := range s.Work {
-		if w.Action == plan.Filling || w.Action == plan.Telling {
-			f := &feed{step: s, at: at}
+		if w.Action == plan.Filling || w.Action == plan.Reflagging {
+			f := &filler{rankRound: s, at: at}
 			s.fills[at], f.from = f, exchange.Add(f.describe(ctx))
 		}
 	}
 }
 
-// A feed is a Filling or a Telling at one rank. It makes morsels, and brings pieces by requests or through the store.
-type feed struct {
-	*step
+// A filler is a Filling or a Reflagging at one rank. It makes morsels, and brings pieces by requests or through the store.
+type filler struct {
+	*rankRound
 	at     int // among the round's Work
 	from   *shuffle.Filling
 	source *scan.Source
@@ -51,19 +51,19 @@ type feed struct {
 }
 
 // sizes returns those that shape the pieces.
-func (f *feed) sizes() *plan.Sizes { return cmp.Or(f.Work[f.at].Again, &f.Sizes) }
+func (f *filler) sizes() *plan.Sizes { return cmp.Or(f.Work[f.at].Again, &f.Sizes) }
 
 // atOnce returns how many morsels the plan lets a rank make at once, and how many this worker does.
-func (f *feed) atOnce() (planned, here int) {
-	if w := &f.Work[f.at]; w.Action == plan.Telling || !f.stages[w.Stage].computes() {
+func (f *filler) atOnce() (planned, here int) {
+	if w := &f.Work[f.at]; w.Action == plan.Reflagging || !f.stages[w.Stage].computes() {
 		return 1, 1
 	}
 	return f.sizes().Matchers, min(f.sizes().Matchers, f.matchers())
 }
 
 // scanLimits take all that decides where a Filling's batches end from its plan, since operators act between batches.
-// The worker's own memory decides only what is too large to read. A Telling's pieces do not depend on batches.
-func (f *feed) scanLimits() scan.Limits {
+// The worker's own memory decides only what is too large to read. A Reflagging's pieces do not depend on batches.
+func (f *filler) scanLimits() scan.Limits {
 	z, fills := f.sizes(), f.Work[f.at].Action == plan.Filling
 	l := f.limits(f.stages[f.Work[f.at].Stage], z, fills)
 	if planned, here := f.atOnce(); fills {
@@ -72,7 +72,7 @@ func (f *feed) scanLimits() scan.Limits {
 	return l
 }
 
-func (f *feed) describe(ctx context.Context) shuffle.Fill {
+func (f *filler) describe(ctx context.Context) shuffle.Fill {
 	w, own, z := &f.Work[f.at], f.share.Morsels[f.at], f.sizes()
 	stage, fill := f.stages[w.Stage], shuffle.Fill{
 		ID: w.ID, Tags: w.Tags, Name: "rows", Set: f.sets[w.Set].Set, Remaking: w.Remaking, Away: slices.Collect(f.Away.All), Unasked: w.Again == nil && !f.newcomer, Progress: f.advancing(own),
@@ -80,7 +80,7 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Wave: z.LargestWave(), Compress: z.Compress},
 	}
 	var asked map[split.Span]*key.Keys
-	if w.Action == plan.Telling {
+	if w.Action == plan.Reflagging {
 		if fill.Name, fill.Set, fill.KeysOnly, fill.Unasked, fill.Progress = "keys", stage.links[0].keyed, true, false, nil; f.asked != nil {
 			asked = f.asked.byMorsel
 		}
@@ -130,7 +130,7 @@ func (f *feed) describe(ctx context.Context) shuffle.Fill {
 }
 
 // open returns what a morsel gives. If that is fetched ahead, it can be opened only once.
-func (f *feed) open(ctx context.Context, m plan.Morsel, isAhead bool) (op.Rows, error) {
+func (f *filler) open(ctx context.Context, m plan.Morsel, isAhead bool) (op.Rows, error) {
 	operators, err := f.operators(ctx)
 	rows := f.source.Rows(m.Pieces)
 	if err == nil && isAhead {
@@ -144,7 +144,7 @@ func (f *feed) open(ctx context.Context, m plan.Morsel, isAhead bool) (op.Rows, 
 
 // operators returns those that come before the set. Each morsel gets new ones, so that its pieces cannot depend on what its maker has made before.
 // If a set that they need does not fit, the rank refuses the fill.
-func (f *feed) operators(ctx context.Context) (pipe, error) {
+func (f *filler) operators(ctx context.Context) (pipe, error) {
 	stage := f.stages[f.Work[f.at].Stage]
 	end := len(stage.Operators)
 	if len(stage.links) > 0 {
@@ -167,7 +167,7 @@ func (f *feed) operators(ctx context.Context) (pipe, error) {
 
 // advancing returns the function that is told of the rows that the rank reads of some morsels. If the first
 // are not fetched ahead, and the planner can shorten the round, it notes how long it took to reach them.
-func (s *step) advancing(own []plan.Morsel) func(rows int64) {
+func (s *rankRound) advancing(own []plan.Morsel) func(rows int64) {
 	readers := len(slices.DeleteFunc(slices.Clone(s.Work), func(w plan.Work) bool { return w.Rows == 0 }))
 	if len(own) == 0 || len(own[0].Pieces) == 0 || own[0].Pieces[0].Bytes > 0 || readers > 1 {
 		return s.round.Advance
@@ -199,7 +199,7 @@ func (a *askedKeys) keep(morsel split.Span, keys *key.Keys) {
 
 // fetch calls each with the pieces for some ranges of buckets, at most one at a time for each range. The sum of
 // its counts is the rank's part of the fill's. Through the store every rank must call it, once.
-func (f *feed) fetch(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
+func (f *filler) fetch(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
 	if f.ThroughStore {
 		return f.exchange(ctx, ranges, each)
 	}
@@ -215,7 +215,7 @@ func (f *feed) fetch(ctx context.Context, ranges []split.BucketSpan, each func(i
 	return counts, running.Wait()
 }
 
-func (f *feed) exchange(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
+func (f *filler) exchange(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
 	if _, err := f.operators(ctx); err != nil && !errors.Is(err, shuffle.ErrRefused) { // A refusal must come before the first piece.
 		return nil, err
 	}

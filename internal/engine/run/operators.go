@@ -72,12 +72,12 @@ func (st *planned) computes() bool {
 }
 
 // needs returns the broadcast set of an operator, or nil.
-func (s *step) needs(o *plan.Operator) *whole {
+func (s *rankRound) needs(o *plan.Operator) *broadcastSet {
 	switch {
 	case o.Lookup != nil:
-		return s.wholes[o.Lookup.Set]
+		return s.broadcasts[o.Lookup.Set]
 	case o.Place != nil && o.Place.Samples != nil:
-		return s.wholes[*o.Place.Samples]
+		return s.broadcasts[*o.Place.Samples]
 	}
 	return nil
 }
@@ -96,7 +96,7 @@ func (p pipe) Of(rows op.Rows) op.Rows {
 }
 
 // pipe returns a range of a stage's operators, once the rank has the sets that they need. Its error may be bucket.ErrOverflow.
-func (s *step) pipe(ctx context.Context, st *planned, from, to int, z *plan.Sizes) (p pipe, _ error) {
+func (s *rankRound) pipe(ctx context.Context, st *planned, from, to int, z *plan.Sizes) (p pipe, _ error) {
 	for at := from; at < to; at++ {
 		set, err := s.needs(&st.Operators[at]).await(ctx)
 		if err != nil {

@@ -76,7 +76,7 @@ func (r observed) Read(ctx context.Context, want op.Want, to ...op.Consumer) err
 }
 
 // write does some work whose rows fill gives to an output. The rank's result has all of its files and counts, or none.
-func (s *shift) write(ctx context.Context, at int, expected float64, fill func(*output) (plan.Done, error)) (err error) {
+func (s *ownWork) write(ctx context.Context, at int, expected float64, fill func(*output) (plan.Done, error)) (err error) {
 	out := &output{stage: s.stages[s.Work[at].Stage], expected: expected}
 	if out.files, err = s.begin(ctx, out.stage); err != nil {
 		return err
@@ -106,7 +106,7 @@ func (s *shift) write(ctx context.Context, at int, expected float64, fill func(*
 	return nil
 }
 
-func (s *step) begin(ctx context.Context, st *planned) (files, error) {
+func (s *rankRound) begin(ctx context.Context, st *planned) (files, error) {
 	schema, options := st.schemas[len(st.Operators)], write.Options{
 		Position: s.Position, Streams: s.matchers(), GroupBytes: s.Sizes.GroupBytes, Room: s.Sizes.DirectoriesRoom(s.round.Memory()), SlowLink: plan.IsSlowLink(s.round.LinkRate()),
 	}

@@ -40,19 +40,19 @@ type link struct {
 }
 
 // openQuery reads the sets and the stages.
-func (s *step) openQuery() (err error) {
+func (s *rankRound) openQuery() (err error) {
 	q := &s.Query
 	if len(q.Sets) == 0 {
 		q.Sets = make([]plan.Set, 1)
 	}
-	s.sets, s.wholes = make([]*bucket.Set, len(q.Sets)), make([]*whole, len(q.Sets))
+	s.sets, s.broadcasts = make([]*bucket.Set, len(q.Sets)), make([]*broadcastSet, len(q.Sets))
 	s.parsed = schemas{}
 	for id := range q.Sets {
 		if err := s.openSet(plan.SetID(id)); err != nil {
 			return fmt.Errorf("set %d: %w", id, err)
 		}
 	}
-	for id, w := range s.wholes {
+	for id, w := range s.broadcasts {
 		if w == nil {
 			continue
 		}
@@ -82,14 +82,14 @@ func (s schemas) parse(marshalled []byte) (_ *columnar.Schema, err error) {
 	return s[name], err
 }
 
-func (s *step) openSet(id plan.SetID) (err error) {
+func (s *rankRound) openSet(id plan.SetID) (err error) {
 	p := &s.Query.Sets[id]
 	switch {
 	case p.Schema == nil: // The step does not use it.
 		p.Buckets = 0
 		return nil
 	case p.Broadcast != nil:
-		s.wholes[id] = &whole{Set: p, built: make(chan struct{})}
+		s.broadcasts[id] = &broadcastSet{Set: p, built: make(chan struct{})}
 		return nil
 	}
 	set := &shuffle.Set{Partitions: p.Buckets / place.Cut, Side: p.Side, KeepsNull: p.KeepsNull, Combines: p.Combines}
@@ -114,7 +114,7 @@ func (s *step) openSet(id plan.SetID) (err error) {
 	return nil
 }
 
-func (s *step) openStage(p *plan.Stage) (_ *planned, err error) {
+func (s *rankRound) openStage(p *plan.Stage) (_ *planned, err error) {
 	st := &planned{Stage: p, schemas: make([]*columnar.Schema, 1+len(p.Operators))}
 	if load := p.Source.Load; load == nil {
 		s.fit(p.Source.Scan.Filter)
@@ -127,28 +127,28 @@ func (s *step) openStage(p *plan.Stage) (_ *planned, err error) {
 	}
 	for i, o := range p.Operators {
 		s.fit(o.Expressions()...)
-		if st.schemas[i+1], err = s.parsed.parse(o.Schema); err == nil && o.Lookup != nil && s.wholes[o.Lookup.Set] == nil {
+		if st.schemas[i+1], err = s.parsed.parse(o.Schema); err == nil && o.Lookup != nil && s.broadcasts[o.Lookup.Set] == nil {
 			err = s.addLink(st, i)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("operator %d: %w", i, err)
 		}
 		if o.Place != nil && o.Place.Samples != nil {
-			s.wholes[*o.Place.Samples].isSample = true
+			s.broadcasts[*o.Place.Samples].isSample = true
 		}
 	}
 	return st, nil
 }
 
 // fit changes some of the plan's expressions, so that they stay within the worker's memory.
-func (s *step) fit(expressions ...*expr.Expr) {
+func (s *rankRound) fit(expressions ...*expr.Expr) {
 	for _, e := range expressions {
 		e.Compact()
 		e.Limit(lockstep.ProgramMemory(s.round.Memory()))
 	}
 }
 
-func (s *step) addLink(st *planned, at int) (err error) {
+func (s *rankRound) addLink(st *planned, at int) (err error) {
 	if st.Sink.Fill != nil || st.table == nil && (at > 0 || st.Source.Load.Set != flow.Passing) {
 		return errMisplaced
 	}
@@ -165,7 +165,7 @@ func (s *step) addLink(st *planned, at int) (err error) {
 	return err
 }
 
-func (s *step) openTable(p *plan.Scan) (*scan.Table, error) {
+func (s *rankRound) openTable(p *plan.Scan) (*scan.Table, error) {
 	encoded, err := exactjson.Marshal(p)
 	name := fmt.Sprintf("%x", sha256.Sum256(encoded)) // A filter can take megabytes.
 	if err == nil && s.tables[name] == nil {
@@ -175,11 +175,11 @@ func (s *step) openTable(p *plan.Scan) (*scan.Table, error) {
 }
 
 // matchers returns how many goroutines should write the output.
-func (s *step) matchers() int { return min(runtime.GOMAXPROCS(0), s.Sizes.Matchers) }
+func (s *rankRound) matchers() int { return min(runtime.GOMAXPROCS(0), s.Sizes.Matchers) }
 
 // limits returns those of a scan whose rows travel to other ranks, or else are paired where they are. The limits at
 // which it fails are not in the plan, so that such a job can be resumed with more memory.
-func (s *step) limits(st *planned, z *plan.Sizes, travels bool) scan.Limits {
+func (s *rankRound) limits(st *planned, z *plan.Sizes, travels bool) scan.Limits {
 	memory := s.round.Memory()
 	l := scan.Limits{
 		Window: z.Window, BatchRows: z.MatchRows, BatchBytes: z.MatchBytes, KeyBytes: z.BatchBytes,

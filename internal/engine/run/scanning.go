@@ -17,7 +17,7 @@ import (
 )
 
 // addChain makes the rank an asker and a server for the lookups of a Scanning.
-func (s *step) addChain(ctx context.Context, at int) {
+func (s *rankRound) addChain(ctx context.Context, at int) {
 	const answerers = 2 // fill a link, and leave cores for the answers that come in
 	links := s.stages[s.Work[at].Stage].links
 	configs := make([]lookup.Config, len(links))
@@ -38,7 +38,7 @@ func (s *step) addChain(ctx context.Context, at int) {
 }
 
 // prepareRows has the rank's rows fetched, and returns the function that takes them to the output.
-func (s *shift) prepareRows(ctx context.Context) func() error {
+func (s *ownWork) prepareRows(ctx context.Context) func() error {
 	at := s.find(plan.Scanning)
 	if at < 0 {
 		return func() error { return s.load(ctx) }
@@ -64,7 +64,7 @@ func (s *shift) prepareRows(ctx context.Context) func() error {
 }
 
 // scan is a Scanning.
-func (s *shift) scan(ctx context.Context, at int, source op.Source, morsels []plan.Morsel) error {
+func (s *ownWork) scan(ctx context.Context, at int, source op.Source, morsels []plan.Morsel) error {
 	stage := Stage{Source: source, Legs: s.legs(s.stages[s.Work[at].Stage]), Sink: nowhere{}}
 	if s.round.Replaying() {
 		return stage.Run(ctx, slices.Values(morsels))
@@ -88,32 +88,32 @@ func (s *shift) scan(ctx context.Context, at int, source op.Source, morsels []pl
 
 // legs gives each lookup of the chain a leg, with the local operators around it.
 // Through the store all have one, since every rank must call the collectives in the same order.
-func (s *step) legs(st *planned) []Leg {
+func (s *rankRound) legs(st *planned) []Leg {
 	legs, from := []Leg{{Memory: memory.NewPool(s.Sizes.Lookup)}}, 0
 	add := func(o op.Operator) { legs[len(legs)-1].Operators = append(legs[len(legs)-1].Operators, o) }
 	for i, l := range st.links {
 		if !s.ThroughStore {
 			legs = append(legs[:i], Leg{Memory: memory.NewPool(s.chain[i].Sizes.Lookup)})
 		}
-		add(&stretch{step: s, stage: st, from: from, to: l.at})
+		add(&lazyPipe{rankRound: s, stage: st, from: from, to: l.at})
 		add(s.chain[i])
 		from = l.at + 1
 	}
-	add(&stretch{step: s, stage: st, from: from, to: len(st.Operators)})
+	add(&lazyPipe{rankRound: s, stage: st, from: from, to: len(st.Operators)})
 	return legs
 }
 
-// A stretch is a pipe as an op.Operator. It is made for its first morsel, so that the lookups before it need not wait for its sets.
-type stretch struct {
-	step     *step
-	stage    *planned
-	from, to int
-	pipe     pipe
+// A lazyPipe is a pipe as an op.Operator. It is made for its first morsel, so that the lookups before it need not wait for its sets.
+type lazyPipe struct {
+	rankRound *rankRound
+	stage     *planned
+	from, to  int
+	pipe      pipe
 }
 
-func (s *stretch) Apply(ctx context.Context, _ op.Morsel, in op.Rows) (_ op.Rows, err error) {
+func (s *lazyPipe) Apply(ctx context.Context, _ op.Morsel, in op.Rows) (_ op.Rows, err error) {
 	if s.pipe == nil {
-		s.pipe, err = s.step.pipe(ctx, s.stage, s.from, s.to, &s.step.Sizes)
+		s.pipe, err = s.rankRound.pipe(ctx, s.stage, s.from, s.to, &s.rankRound.Sizes)
 	}
 	return s.pipe.Of(in), err
 }

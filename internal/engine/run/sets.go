@@ -17,32 +17,32 @@ import (
 )
 
 // forgetSets begins an epoch. It drops what the worker has of sets that the epoch lacks, or fills anew.
-func (s *step) forgetSets() {
+func (s *rankRound) forgetSets() {
 	useless := func(name int) bool {
 		return slices.IndexFunc(s.Query.Sets, func(set plan.Set) bool { return set.Name == name }) <= int(flow.Passing)
 	}
 	maps.DeleteFunc(s.lastServers, func(name int, _ *bucket.Server) bool { return useless(name) })
-	maps.DeleteFunc(s.lastWholes, func(name int, _ *whole) bool { return useless(name) })
+	maps.DeleteFunc(s.lastBroadcasts, func(name int, _ *broadcastSet) bool { return useless(name) })
 }
 
 // memory returns that of which the sets have their part.
-func (s *step) memory() int64 {
-	if s.Rationed {
+func (s *rankRound) memory() int64 {
+	if s.Capped {
 		return min(s.Sizes.PlannedFor, s.round.Memory())
 	}
 	return s.round.Memory()
 }
 
 // holdSets takes over what the worker has of the round's sets. The rest is got when it is first needed, under ctx.
-func (s *step) holdSets(ctx context.Context) {
+func (s *rankRound) holdSets(ctx context.Context) {
 	filling := s.filling(flow.Own)
 	s.pool = bucket.NewPool(&s.Sizes, s.memory(), s.share.Footprint, filling >= 0 && s.Work[filling].Again == nil)
 	s.servers = make([]*bucket.Server, len(s.sets))
-	servers, wholes := map[int]*bucket.Server{}, map[int]*whole{}
+	servers, broadcasts := map[int]*bucket.Server{}, map[int]*broadcastSet{}
 	for id, set := range s.Query.Sets {
-		if w := s.wholes[id]; w != nil {
-			wholes[set.Name], w.start = w, sync.OnceFunc(func() { go s.build(ctx, w) })
-			if last := s.lastWholes[set.Name]; last != nil && last.isBuilt() && last.err == nil {
+		if w := s.broadcasts[id]; w != nil {
+			broadcasts[set.Name], w.start = w, sync.OnceFunc(func() { go s.build(ctx, w) })
+			if last := s.lastBroadcasts[set.Name]; last != nil && last.isBuilt() && last.err == nil {
 				w.contents, w.built, w.start = last.contents, last.built, func() {}
 				s.pool.Take(w.size)
 			}
@@ -51,10 +51,10 @@ func (s *step) holdSets(ctx context.Context) {
 			servers[set.Name] = s.servers[id]
 		}
 	}
-	s.buckets, s.lastServers, s.lastWholes = s.servers[flow.Own], servers, wholes
+	s.buckets, s.lastServers, s.lastBroadcasts = s.servers[flow.Own], servers, broadcasts
 }
 
-func (s *step) serving(id plan.SetID) bucket.Config {
+func (s *rankRound) serving(id plan.SetID) bucket.Config {
 	scanning := s.find(plan.Scanning) >= 0
 	c := bucket.Config{
 		ID: id, Set: s.sets[id], Layout: bucket.NewLayout(&s.Task, id, s.round.Ranks()), Round: s.round, Sizes: &s.Sizes, Share: &s.share, Pool: s.pool,
@@ -74,7 +74,7 @@ func (s *step) serving(id plan.SetID) bucket.Config {
 }
 
 // needed returns the sets that the rank's own work needs.
-func (s *step) needed() (servers []*bucket.Server, wholes []*whole) {
+func (s *rankRound) needed() (servers []*bucket.Server, broadcasts []*broadcastSet) {
 	for _, server := range s.servers {
 		if server == s.buckets || server != nil && server.Used {
 			servers = append(servers, server)
@@ -86,17 +86,17 @@ func (s *step) needed() (servers []*bucket.Server, wholes []*whole) {
 		}
 		for _, o := range s.stages[w.Stage].Operators {
 			if set := s.needs(&o); set != nil {
-				wholes = append(wholes, set)
+				broadcasts = append(broadcasts, set)
 			}
 		}
 	}
-	return servers, wholes
+	return servers, broadcasts
 }
 
 // startSets begins to get those, side by side.
-func (s *step) startSets() {
-	servers, wholes := s.needed()
-	for _, w := range wholes {
+func (s *rankRound) startSets() {
+	servers, broadcasts := s.needed()
+	for _, w := range broadcasts {
 		w.start()
 	}
 	for _, server := range servers {
@@ -105,10 +105,10 @@ func (s *step) startSets() {
 }
 
 // held waits for them all, even if some do not fit. It then returns bucket.ErrOverflow.
-func (s *step) held(ctx context.Context) error {
+func (s *rankRound) held(ctx context.Context) error {
 	var errs []error
-	servers, wholes := s.needed()
-	for _, w := range wholes {
+	servers, broadcasts := s.needed()
+	for _, w := range broadcasts {
 		_, err := w.await(ctx)
 		errs = append(errs, err)
 	}
@@ -127,9 +127,9 @@ func (s *step) held(ctx context.Context) error {
 
 // overflow is for when held has returned nil or bucket.ErrOverflow. Which set was denied first depends on timing, so it
 // names a broadcast that has outgrown its part, or else the set that has grown in this round, or else the largest.
-func (s *step) overflow() (o plan.Overflow) {
+func (s *rankRound) overflow() (o plan.Overflow) {
 	var largest int64
-	for id, w := range s.wholes {
+	for id, w := range s.broadcasts {
 		var size int64
 		switch {
 		case s.servers[id] != nil:
@@ -154,7 +154,7 @@ func (s *step) overflow() (o plan.Overflow) {
 }
 
 // loading returns how long the rank's buckets took to load, once they are held.
-func (s *step) loading() (longest time.Duration) {
+func (s *rankRound) loading() (longest time.Duration) {
 	servers, _ := s.needed()
 	for _, server := range servers {
 		longest = max(longest, server.Loading())
@@ -162,8 +162,8 @@ func (s *step) loading() (longest time.Duration) {
 	return longest
 }
 
-// A whole is a broadcast set at one rank.
-type whole struct {
+// A broadcastSet is all of such a set, at one rank.
+type broadcastSet struct {
 	*plan.Set
 	stage    *planned // that makes its rows
 	isSample bool
@@ -181,7 +181,7 @@ type contents struct {
 	size    int64
 }
 
-func (w *whole) isBuilt() bool {
+func (w *broadcastSet) isBuilt() bool {
 	select {
 	case <-w.built:
 		return true
@@ -191,7 +191,7 @@ func (w *whole) isBuilt() bool {
 }
 
 // await returns the contents, which are none if w is nil.
-func (w *whole) await(ctx context.Context) (none contents, _ error) {
+func (w *broadcastSet) await(ctx context.Context) (none contents, _ error) {
 	if w == nil {
 		return none, nil
 	}
@@ -206,7 +206,7 @@ func (w *whole) await(ctx context.Context) (none contents, _ error) {
 	return w.contents, w.err
 }
 
-func (s *step) build(ctx context.Context, w *whole) {
+func (s *rankRound) build(ctx context.Context, w *broadcastSet) {
 	defer close(w.built)
 	var operators pipe
 	if operators, w.err = s.pipe(ctx, w.stage, 0, len(w.stage.Operators), &s.Sizes); w.err != nil {
@@ -229,11 +229,11 @@ func (s *step) build(ctx context.Context, w *whole) {
 
 // roomFor returns the bytes to which a broadcast may grow while the other sets do: its estimate, and
 // an even part of what all estimates leave. So whether it fits does not depend on which is built first.
-func (s *step) roomFor(w *whole) int64 {
+func (s *rankRound) roomFor(w *broadcastSet) int64 {
 	var estimates, sets float64
 	for id, set := range s.Query.Sets {
 		estimate := plan.Footprint(set.Rows, set.Rows*set.RowBytes)
-		if s.wholes[id] != nil {
+		if s.broadcasts[id] != nil {
 			estimates, sets = estimates+estimate, sets+1
 		} else if set.Saved {
 			estimates, sets = estimates+estimate/float64(s.round.Ranks()), sets+1

@@ -15,7 +15,7 @@ import (
 const lastWords = 300 * time.Millisecond
 
 // settle decides the rank's buckets if they have heard all keys that there will be, and otherwise saves their flags.
-func (s *shift) settle(ctx context.Context) error {
+func (s *ownWork) settle(ctx context.Context) error {
 	undecided, at := s.undecided(), s.find(plan.Deciding)
 	if at >= 0 {
 		undecided = undecided.Union(s.Work[at].Buckets)
@@ -53,7 +53,7 @@ func (s *shift) settle(ctx context.Context) error {
 }
 
 // undecided returns the buckets of the step's own set whose match flags are needed.
-func (s *step) undecided() plan.Ranges {
+func (s *rankRound) undecided() plan.Ranges {
 	if len(s.Undecided) == 0 {
 		return nil
 	}
@@ -61,7 +61,7 @@ func (s *step) undecided() plan.Ranges {
 }
 
 // hear waits until the rank's buckets have heard all keys of the round, or no more will come. It returns the askers of those that they lack.
-func (s *shift) hear(ctx context.Context, flags *flagSaver) (unheard plan.Ranges, _ error) {
+func (s *ownWork) hear(ctx context.Context, flags *flagSaver) (unheard plan.Ranges, _ error) {
 	if s.lookup == nil {
 		return nil, nil
 	}
@@ -83,7 +83,7 @@ func (s *shift) hear(ctx context.Context, flags *flagSaver) (unheard plan.Ranges
 }
 
 // doubts reports whether all of some ranks are late, or have been missing. They are then likely to leave their rows.
-func (s *step) doubts(ranks plan.Ranges) bool {
+func (s *rankRound) doubts(ranks plan.Ranges) bool {
 	copies := s.asker.Copies()
 	for rank := range ranks.All {
 		if !s.asker.Late(rank) && !slices.ContainsFunc(copies, func(c ask.Copy) bool { return c.Rank == rank && c.Why == ask.Missing }) {
@@ -132,7 +132,7 @@ func (f *flagSaver) stop() {
 }
 
 // didAllFor reports whether the rank has done all that its buckets need before some work.
-func (s *shift) didAllFor(at int) bool {
+func (s *ownWork) didAllFor(at int) bool {
 	for i := range s.Work[:at] {
 		w := &s.Work[i]
 		if passing := w.Action == plan.Filling && w.Set != s.buckets.ID; !passing && !s.result.Done[i].OK && len(s.given(w)) > 0 {

@@ -136,7 +136,7 @@ func TestAStepMayHaveNoSet(t *testing.T) {
 	})
 }
 
-func TestATellingHasOnlyTheKeysThatReachItsLookup(t *testing.T) {
+func TestAReflaggingHasOnlyTheKeysThatReachItsLookup(t *testing.T) {
 	eachExchange(t, func(w *world) {
 		build, small := w.keyed(1), w.keyed(3)
 		probe := w.facts().lookUp(plan.Lookup{Set: 2, Key: []int{1}, Pairs: true}, small, nil).without(3, 2)
@@ -147,7 +147,7 @@ func TestATellingHasOnlyTheKeysThatReachItsLookup(t *testing.T) {
 		alone := line{plan.Stage{Source: plan.Source{Load: &plan.Load{Only: unmatched}}}, slices.DeleteFunc(slices.Clone(build.rows), func(r row) bool { return asked[r[0]] })}.without(1, 3)
 		stages := []plan.Stage{build.filling(), probe.lookUp(plan.Lookup{Key: []int{3}, Pairs: true}, build, nil).writing(), alone.writing()}
 		w.add([]plan.Set{build.set(1), {}, w.broadcast(small, 2)}, stages,
-			plan.Work{Action: plan.Filling}, plan.Work{Action: plan.Telling, Stage: 1}, plan.Work{Action: plan.Deciding, Stage: 2}).Undecided = []plan.Ranges{allBuckets}
+			plan.Work{Action: plan.Filling}, plan.Work{Action: plan.Reflagging, Stage: 1}, plan.Work{Action: plan.Deciding, Stage: 2}).Undecided = []plan.Ranges{allBuckets}
 		w.run()
 		w.expect(alone.rows, 0)
 	})

@@ -16,15 +16,15 @@ import (
 	"lockstep/internal/engine/plan"
 )
 
-// A shift is a rank's own work in a round: first its rows and its buckets side by side, and then what is to become of its match flags.
+// An ownWork is a rank's own work in a round: first its rows and its buckets side by side, and then what is to become of its match flags.
 // No rank depends on another's own work, so a rank may leave its own at any time. It goes on serving.
-type shift struct {
-	*step
+type ownWork struct {
+	*rankRound
 	// endAll ends the work that is under way, and endRows that on its rows. The cause is a leaving, or a failure.
 	endAll, endRows context.CancelCauseFunc
 	output          atomic.Pointer[output] // the last that was begun
-	// whole says that the rank's buckets have all their rows, and the flags of earlier rounds.
-	whole bool
+	// complete says that the rank's buckets have all their rows, and the flags of earlier rounds.
+	complete bool
 	// denied is the set of the lookup at which it has left its rows.
 	denied plan.SetID
 }
@@ -39,7 +39,7 @@ var refusals = []error{bucket.ErrOverflow, shuffle.ErrRefused, lookup.ErrRefused
 
 // unlessLeft returns the error of some work under ctx, or nil if the rank has left that, or should for this error.
 // One look decides both that the error is dropped and that the result says why, since the rank may be found late at any moment.
-func (s *shift) unlessLeft(ctx context.Context, err error) error {
+func (s *ownWork) unlessLeft(ctx context.Context, err error) error {
 	left, _ := errors.AsType[leaving](context.Cause(ctx))
 	why := plan.Reason(left)
 	switch {
@@ -62,7 +62,7 @@ func (s *shift) unlessLeft(ctx context.Context, err error) error {
 	return nil
 }
 
-func (s *step) work(ctx context.Context) error {
+func (s *rankRound) work(ctx context.Context) error {
 	if s.ThroughStore { // The fill is then a collective, which must not outlast the step.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
@@ -75,12 +75,12 @@ func (s *step) work(ctx context.Context) error {
 	defer endAll(nil)
 	rows, endRows := context.WithCancelCause(all)
 	defer endRows(nil)
-	sh := &shift{step: s, endAll: endAll, endRows: endRows}
+	own := &ownWork{rankRound: s, endAll: endAll, endRows: endRows}
 	if s.newcomer {
 		endRows(leaving(plan.Replaced))
 	}
 	s.setUp(ctx)
-	doRows := sh.prepareRows(rows)
+	doRows := own.prepareRows(rows)
 	s.fetched = s.fetcher.Start()
 	if !s.ThroughStore {
 		if s.round.ServeConfined(s.asker.Serve); s.round.Replaying() {
@@ -95,12 +95,12 @@ func (s *step) work(ctx context.Context) error {
 	}
 	s.startSets()
 
-	stop := sh.watch(all)
+	stop := own.watch(all)
 	var running errgroup.Group
-	running.Go(func() error { return sh.unlessLeft(all, sh.keepSets(all)) })
-	tell := func() error { return sh.unlessLeft(all, sh.tell(all)) }
+	running.Go(func() error { return own.unlessLeft(all, own.keepSets(all)) })
+	tell := func() error { return own.unlessLeft(all, own.tell(all)) }
 	running.Go(func() error {
-		err := sh.unlessLeft(rows, doRows())
+		err := own.unlessLeft(rows, doRows())
 		if endRows(nil); err != nil || !s.ThroughStore {
 			return err
 		}
@@ -113,22 +113,22 @@ func (s *step) work(ctx context.Context) error {
 	if cause := context.Cause(all); errors.Is(err, context.Canceled) && cause != nil {
 		err = cause // Work that a failure has ended may return before the work that failed.
 	}
-	if stop(); err == nil && sh.whole && !s.round.Replaying() {
-		err = sh.settle(ctx)
+	if stop(); err == nil && own.complete && !s.round.Replaying() {
+		err = own.settle(ctx)
 	}
 	if at := s.filling(s.buckets.ID); at >= 0 && !s.buckets.Saves && !s.result.Done[s.find(plan.Deciding)].OK {
 		s.result.Done[at] = plan.Done{} // The rows are needed again after all.
 	}
 	if !s.result.Overflow.Any() {
-		s.result.Overflow.Set = sh.denied
+		s.result.Overflow.Set = own.denied
 	}
 	return err
 }
 
 // watch ends all of the rank's work once others would do it sooner, unless stop is called first.
-func (s *shift) watch(ctx context.Context) (stop func()) {
+func (s *ownWork) watch(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	stopped, saved, catchesUp := make(chan struct{}), s.buckets.Bytes(), s.newcomer && !s.whole
+	stopped, saved, catchesUp := make(chan struct{}), s.buckets.Bytes(), s.newcomer && !s.complete
 	w := watch{unfinished: s.unfinished, othersDid: s.othersDid, busy: s.busy(), cost: s.LeftoverCost, takes: s.Takes, short: s.LostLimit == 0 || s.CatchesUp, done: s.progress, bytes: func() int64 { return s.output.Load().bytes() + s.buckets.Bytes() - saved }}
 	leave := s.endAll
 	if s.ThroughStore { // Nobody else can keep its buckets.
@@ -154,7 +154,7 @@ func (s *shift) watch(ctx context.Context) (stop func()) {
 
 // unfinished is Round.Unfinished once the rank may be late. Through the store that is when a Scanning
 // has all its answers, so that what the rank sends does not depend on time.
-func (s *step) unfinished() int {
+func (s *rankRound) unfinished() int {
 	if s.ThroughStore && (s.find(plan.Scanning) < 0 || !s.chain.Exchanged() || s.round.Replaying()) {
 		return 0
 	}
@@ -162,7 +162,7 @@ func (s *step) unfinished() int {
 }
 
 // busy returns how many ranks have work that takes time.
-func (s *step) busy() int {
+func (s *rankRound) busy() int {
 	var ranks plan.Ranges
 	for _, w := range s.Work {
 		if w.Action == plan.Scanning && len(w.Makers) > 0 {
@@ -178,7 +178,7 @@ func (s *step) busy() int {
 }
 
 // progress returns about the part of its rows that the rank is through with. In a round that only fills, those are its buckets'.
-func (s *shift) progress() float64 {
+func (s *ownWork) progress() float64 {
 	if o := s.output.Load(); o != nil {
 		return float64(o.Taken()) / max(o.expected, 1)
 	}
@@ -189,7 +189,7 @@ func (s *shift) progress() float64 {
 }
 
 // othersDid returns the work of the busiest rank that has finished, as a part of all that this one has. It is 0 if that is not known.
-func (s *shift) othersDid() float64 {
+func (s *ownWork) othersDid() float64 {
 	rows, rowsOut := s.round.MostDone()
 	if o := s.output.Load(); o != nil {
 		// Until it knows better, each row gives one.
@@ -204,7 +204,7 @@ func (s *shift) othersDid() float64 {
 }
 
 // expected returns about how many rows a Filling brings to the rank.
-func (s *step) expected(w *plan.Work) (rows float64) {
+func (s *rankRound) expected(w *plan.Work) (rows float64) {
 	for _, buckets := range s.given(w) {
 		rows += w.Expected * float64(buckets.Rows()) / float64(s.buckets.Layout.Buckets)
 	}

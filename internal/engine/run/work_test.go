@@ -10,9 +10,9 @@ import (
 
 func TestARankDropsAnErrorOnlyIfItSaysThatItHasLeftItsWork(t *testing.T) {
 	denied := errors.New("access denied")
-	begin := func() (context.Context, *shift) {
+	begin := func() (context.Context, *ownWork) {
 		ctx, end := context.WithCancelCause(t.Context())
-		return ctx, &shift{step: new(step), endAll: end}
+		return ctx, &ownWork{rankRound: new(rankRound), endAll: end}
 	}
 	ctx, s := begin()
 	if err := s.unlessLeft(ctx, denied); !errors.Is(err, denied) || ctx.Err() == nil {

@@ -15,10 +15,10 @@ import (
 	"lockstep/internal/engine/skew"
 )
 
-// A rank samples every key of a split of up to Whole rows, and of a longer one only
+// A rank samples every key of a split of up to SmallSplit rows, and of a longer one only
 // so many Windows of WindowRows rows. A small sample is a single window.
 const (
-	Whole      = 1 << 20
+	SmallSplit = 1 << 20
 	Windows    = 8
 	WindowRows = 1 << 14
 )
@@ -37,7 +37,7 @@ type drawnKeys struct {
 
 // sampledParts returns the parts of a split to read, and how much of it they are.
 func sampledParts(pieces []scan.Piece, small bool, seed uint64) ([]scan.Piece, float64) {
-	whole, n := int64(Whole), int64(Windows)
+	whole, n := int64(SmallSplit), int64(Windows)
 	if small {
 		whole, n = WindowRows, 1
 	}

@@ -72,7 +72,7 @@ type Round struct {
 	// Rows has, by skew.Side and rank, how many it takes off the splits, and Passes the passes that it begins with those.
 	Rows   [2][]int64
 	Passes [2]Pass
-	// Scanned are the morsels of its Scanning, and Told those of its Telling.
+	// Scanned are the morsels of its Scanning, and Told those of its Reflagging.
 	Scanned, Told []Morsel
 }
 
@@ -154,13 +154,13 @@ func (d *dealer) probe() {
 	}
 }
 
-// tell adds a Telling if any flags have gaps. It reports whether the round leaves none of those out.
+// tell adds a Reflagging if any flags have gaps. It reports whether the round leaves none of those out.
 func (d *dealer) tell() (all bool) {
 	untold := d.Set.untold()
 	if len(untold.Morsels) > 0 {
 		d.IDs++
-		d.Dealt.Told = d.halvedMorsels(untold.Morsels, d.Set.TellingHalvings)
-		d.add(plan.Work{Action: plan.Telling, Stage: d.Lookup, Set: d.Held, Buckets: untold.Buckets, ID: d.IDs}, d.Dealt.Told)
+		d.Dealt.Told = d.halvedMorsels(untold.Morsels, d.Set.ReflaggingHalvings)
+		d.add(plan.Work{Action: plan.Reflagging, Stage: d.Lookup, Set: d.Held, Buckets: untold.Buckets, ID: d.IDs}, d.Dealt.Told)
 	}
 	return len(d.Dealt.Told) == len(untold.Morsels)
 }

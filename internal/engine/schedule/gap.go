@@ -39,8 +39,8 @@ func (s *Set) untold() (all Gap) {
 	return all
 }
 
-// afterTelling returns the gaps that the undecided buckets have left once some of them have heard of some morsels, which are in order.
-func (s *Set) afterTelling(buckets plan.Ranges, morsels []Morsel) []Gap {
+// afterReflagging returns the gaps that the undecided buckets have left once some of them have heard of some morsels, which are in order.
+func (s *Set) afterReflagging(buckets plan.Ranges, morsels []Morsel) []Gap {
 	var rest Set
 	for _, g := range s.Gaps {
 		var told, others []Morsel

@@ -26,8 +26,8 @@ func (p *Progress) Overran() {
 	}
 	for _, w := range p.Dealt.Work {
 		switch {
-		case w.Action == plan.Telling:
-			p.Set.TellingHalvings.more()
+		case w.Action == plan.Reflagging:
+			p.Set.ReflaggingHalvings.more()
 		case w.Action == plan.Deciding && w.Stage != plan.NoStage: // One that only counts takes no time.
 			p.Set.DecidingHalvings.more()
 		}

@@ -178,7 +178,7 @@ func (s *step) run() {
 			done = s.fill(at, buckets)
 		case work.Action == plan.Loading:
 			done = s.join(at-1, buckets)
-		case work.Action == plan.Telling:
+		case work.Action == plan.Reflagging:
 			done.OK = true
 			s.fetch(at, buckets, s.flags, map[[2]int]int{})
 		case !s.incomplete && len(s.unheard) == 0:
@@ -448,7 +448,7 @@ func TestAPassThatIsTooLongGetsFewerRowsOrElseFewerBuckets(t *testing.T) {
 	}
 }
 
-// told has the next round's Telling done by some of two ranks, and returns it. With none, the round is too long.
+// told has the next round's Reflagging done by some of two ranks, and returns it. With none, the round is too long.
 func told(t *testing.T, p *Progress, by ...int) plan.Work {
 	work, _ := p.Deal(Order{Stages: stages, Reads: [2]bool{skew.Probe: true}, Parts: 1, Morsels: func(skew.Side, split.Span) []split.Span { return nil }})
 	if by == nil {
@@ -464,7 +464,7 @@ func told(t *testing.T, p *Progress, by ...int) plan.Work {
 	return work[0]
 }
 
-func TestATellingThatIsTooLongGetsFewerMorselsAndNoneThatAllBucketsHaveHeard(t *testing.T) {
+func TestAReflaggingThatIsTooLongGetsFewerMorselsAndNoneThatAllBucketsHaveHeard(t *testing.T) {
 	p := &Progress{}
 	p.Tables[skew.Probe].Rounds, p.Set = 1, Set{Buckets: 2 * place.Cut, Undecided: plan.Below(2 * place.Cut)}
 	p.Attend(Attendance{Ranks: 2, Least: 2}, [2]Source{groups{}, groups{}})
@@ -475,10 +475,10 @@ func TestATellingThatIsTooLongGetsFewerMorselsAndNoneThatAllBucketsHaveHeard(t *
 	served := p.served(&p.Set)
 	p.Set.lack(served[0], morsels[:8])
 	rows := []int64{told(t, p).Rows, told(t, p, 0, 1).Rows}
-	p.Set.TellingHalvings = 0
+	p.Set.ReflaggingHalvings = 0
 	p.Set.lack(served[1], morsels[8:])
 	rows = append(rows, told(t, p, 0).Rows, told(t, p, 1).Rows)
 	if !slices.Equal(rows, []int64{8, 4, 5, 1}) || len(p.Set.Gaps) > 0 {
-		t.Errorf("tellings of %v rows have left %+v", rows, p.Set.Gaps)
+		t.Errorf("reflaggings of %v rows have left %+v", rows, p.Set.Gaps)
 	}
 }

@@ -20,7 +20,7 @@ type Set struct {
 	// An undecided bucket's flags have the keys of all rows that were looked up in it and have counted, but for its Gaps.
 	Gaps []Gap
 	// Each of these gives a rank half as much at once: of the morsels to tell, and of the buckets to decide.
-	TellingHalvings, DecidingHalvings Halvings
+	ReflaggingHalvings, DecidingHalvings Halvings
 }
 
 // Saved is one pass of some buckets, which take so much memory.

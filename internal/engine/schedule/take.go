@@ -92,12 +92,12 @@ func (t *taker) take(at int, work *plan.Work) error {
 	case plan.Loading:
 		t.loaded, t.sent = done, probe.Open.Morsels
 		return cmp.Or(err, probe.deliver(done, count))
-	case plan.Telling:
+	case plan.Reflagging:
 		t.told = done
 		return err
 	}
 	waiting := build.lacking().Union(probe.lacking())
-	for _, gap := range set.afterTelling(t.told, t.Dealt.Told) {
+	for _, gap := range set.afterReflagging(t.told, t.Dealt.Told) {
 		waiting = waiting.Union(gap.Buckets)
 	}
 	if early := done.Within(waiting); len(early) > 0 {
@@ -223,7 +223,7 @@ func (t *taker) takeFlags() {
 	}
 	flagged, unheard = plan.Ranges(nil).Union(flagged), plan.Ranges(nil).Union(unheard)
 	set.replaceFlags(flags)
-	set.Gaps = set.afterTelling(t.told.Within(flagged), t.Dealt.Told)
+	set.Gaps = set.afterReflagging(t.told.Within(flagged), t.Dealt.Told)
 	lost := set.Undecided.Without(flagged)
 	set.lack(lost, t.scanned)
 	set.lack(lost.Within(t.loaded), t.sent)

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"syscall"
 
+	"lockstep/internal/backlog"
 	"lockstep/internal/build"
 	"lockstep/internal/collector"
 	"lockstep/internal/coordinator"
@@ -26,7 +27,6 @@ import (
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
-	"lockstep/internal/spool"
 	"lockstep/store"
 )
 
@@ -81,7 +81,7 @@ func coordinate(args []string, programs []Program, own build.ID) int {
 			return exitUsage
 		}
 	}
-	events := spool.New(claimStdout(), spool.Patience) // The command may be stopped.
+	events := backlog.New(claimStdout(), backlog.Patience) // The command may be stopped.
 	defer func() { _ = events.Close(context.Background()) }()
 	f.events = events
 	// An interrupt ends the job. SIGTERM is aimed at this process, as when its

@@ -10,6 +10,7 @@ import (
 	"runtime/pprof"
 	"syscall"
 
+	"lockstep/internal/backlog"
 	"lockstep/internal/build"
 	"lockstep/internal/collector"
 	"lockstep/internal/limits"
@@ -19,7 +20,6 @@ import (
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/report/event"
-	"lockstep/internal/spool"
 	"lockstep/internal/worker"
 	"lockstep/store"
 )
@@ -48,9 +48,9 @@ func work(programs []Program, own build.ID) int {
 				"or by --launcher, whose command must pass on %s or its standard input.\n", launch.RuntimeVariable, launch.TicketVariable)
 			return exitUsage
 		}
-		spooled := spool.New(events, spool.Patience) // The job's command reads them, and may be stopped.
-		defer func() { _ = spooled.Close(context.Background()) }()
-		serve, events = ticket.Serve, spooled
+		queued := backlog.New(events, backlog.Patience) // The job's command reads them, and may be stopped.
+		defer func() { _ = queued.Close(context.Background()) }()
+		serve, events = ticket.Serve, queued
 	}
 	// Its connections, and what it has learnt of the store, last from one invocation to the next.
 	stores := store.NewClient(store.Limits{})

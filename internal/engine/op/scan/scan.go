@@ -50,7 +50,7 @@ type Segment struct {
 	// Done is closed by whoever takes the segment. Previous is the Done of the segment before.
 	Done, Previous chan struct{}
 
-	files  []stretch
+	files  []filePart
 	reader *parquet.ViewReader // of the first
 }
 

@@ -17,8 +17,8 @@ type sender struct {
 	bytes int64
 }
 
-// A stretch is the rows of one file in a segment, up to some row of the table.
-type stretch struct {
+// A filePart is the rows of one file in a segment, up to some row of the table.
+type filePart struct {
 	url  string
 	end  int64
 	read func() *parquet.ViewReader
@@ -29,7 +29,7 @@ func (s *sender) add(ctx context.Context, in *Input, view *parquet.View, span sp
 	// A segment becomes a row group of the output, so tiny files share one. Each holds its footer meanwhile.
 	const mostFiles = 256
 	own := split.Span{From: span.From - in.Base, To: span.To - in.Base}
-	file := stretch{in.URL, span.To, func() *parquet.ViewReader { return view.Read(ctx, own.From, own.To, o.ReadOptions) }}
+	file := filePart{in.URL, span.To, func() *parquet.ViewReader { return view.Read(ctx, own.From, own.To, o.ReadOptions) }}
 	if open := s.open; open != nil && in.IsTiny() && open.To == span.From && s.bytes < int64(o.SegmentBytes) && len(open.files) < mostFiles {
 		open.To, open.files, s.bytes = span.To, append(open.files, file), s.bytes+in.Size
 		return nil
@@ -39,12 +39,12 @@ func (s *sender) add(ctx context.Context, in *Input, view *parquet.View, span sp
 	}
 	groups := o.wholeGroups(view, own, s.offset)
 	if groups == nil {
-		s.open, s.bytes = &Segment{Span: span, files: []stretch{file}, reader: file.read()}, in.Size
+		s.open, s.bytes = &Segment{Span: span, files: []filePart{file}, reader: file.read()}, in.Size
 	}
 	for i := 0; i < len(groups) && err == nil; i++ {
 		g := &groups[i]
 		file.end = in.Base + g.First + g.Rows
-		s.open = &Segment{Span: split.Span{From: file.end - g.Rows, To: file.end}, files: []stretch{file}, reader: view.ReadStored(ctx, g, o.ReadOptions)}
+		s.open = &Segment{Span: split.Span{From: file.end - g.Rows, To: file.end}, files: []filePart{file}, reader: view.ReadStored(ctx, g, o.ReadOptions)}
 		err = s.flush(ctx)
 	}
 	if err != nil || in.IsTiny() {

@@ -78,7 +78,7 @@ type made struct {
 // A mask has a bit for each bucket of a partition.
 type mask uint16
 
-const whole mask = 1<<place.Cut - 1
+const allBuckets mask = 1<<place.Cut - 1
 
 func (m mask) count() int { return bits.OnesCount16(uint16(m)) }
 
@@ -109,7 +109,7 @@ func (c *Cache) beginRound() {
 	c.fills = map[uint64]bool{}
 	for _, m := range c.morsels {
 		for _, pieces := range m.pieces {
-			c.release(whole, pieces...)
+			c.release(allBuckets, pieces...)
 		}
 	}
 }
@@ -129,7 +129,7 @@ func (c *Cache) dropUnused() {
 		}
 		delete(c.morsels, name)
 		for _, pieces := range m.pieces {
-			c.release(whole, pieces...)
+			c.release(allBuckets, pieces...)
 			for _, p := range pieces {
 				c.dropIfSpare(p)
 			}

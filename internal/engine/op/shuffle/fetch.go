@@ -92,7 +92,7 @@ func (f *Filling) newFetch(buckets split.BucketSpan, each func(int64, []byte) er
 	limit := min(even/int64(max(makers, 1)), largestPage)
 	g := &fetch{Filling: f, each: each, giving: make(chan struct{}, 1), largeSize: large}
 	g.request = request{Fill: f.ID, Partition: uint16(buckets.From / place.Cut), Buckets: mask((1<<buckets.Rows() - 1) << (buckets.From % place.Cut)), Limit: uint32(limit)}
-	g.small = f.asker.Merges() && g.Buckets == whole && f.Bytes > 0 && f.Bytes <= float64(makers*f.Set.Partitions)*float64(min(ask.SmallReply, limit/2))
+	g.small = f.asker.Merges() && g.Buckets == allBuckets && f.Bytes > 0 && f.Bytes <= float64(makers*f.Set.Partitions)*float64(min(ask.SmallReply, limit/2))
 	g.large = semaphore.NewWeighted(g.largeSize)
 	for range tiers {
 		siblings := f.asker.Group(f.Name, makers)

@@ -104,7 +104,7 @@ func (f *Filling) startReader(unasked bool, sources ...*source) *reader {
 	var morsels []Morsel
 	var awaited mask
 	if unasked {
-		awaited = whole
+		awaited = allBuckets
 	}
 	for _, s := range sources {
 		morsels, s.begun = append(morsels, s.Morsel), true
@@ -268,7 +268,7 @@ func (r *reader) behind() (buckets []mask, n int) {
 // stopAwaiting lets go of all pieces, and holds no more for some buckets until they ask again.
 func (r *reader) stopAwaiting(buckets []mask) {
 	for p := range r.holds {
-		r.cache.release(whole, p)
+		r.cache.release(allBuckets, p)
 	}
 	for _, t := range r.turns {
 		for partition := range buckets {

@@ -144,7 +144,7 @@ func (f *Filling) page(ctx context.Context, q request, forSelf bool) (page, erro
 		}
 		p.pieces, room = append(p.pieces, parts...), room-sizeOf(parts)
 		p.Next.Piece, p.Next.Sum = p.Next.Piece+1, next.piece.sum
-		f.cache.served(next.piece, q.Buckets, forSelf && q.Buckets == whole && f.Set.Partitions <= fewPartitions)
+		f.cache.served(next.piece, q.Buckets, forSelf && q.Buckets == allBuckets && f.Set.Partitions <= fewPartitions)
 	}
 	if errors.Is(err, ErrRefused) {
 		p.State, err = refused, nil
@@ -264,7 +264,7 @@ func (f *Filling) forget(s *source, q request) {
 
 // partsOf returns what a piece has for some buckets. The others are likely to be asked for next, so all parts are kept if there is room.
 func (f *Filling) partsOf(from found, buckets mask) (parts [][]byte, err error) {
-	if buckets == whole {
+	if buckets == allBuckets {
 		return [][]byte{from.data}, nil
 	}
 	c, p := f.cache, from.piece

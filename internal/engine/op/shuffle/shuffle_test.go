@@ -253,7 +253,7 @@ func TestAMakerOfAnotherMorselThanThePlanHasIsNoticed(t *testing.T) {
 	})
 }
 
-func TestATellingOfOtherKeysThanWereAskedForIsNoticed(t *testing.T) {
+func TestAReflaggingOfOtherKeysThanWereAskedForIsNoticed(t *testing.T) {
 	for askedOf, want := range map[split.Span]error{{To: 100}: nil, {To: 99}: errOtherKeys} {
 		for opened := range int64(2) { // The keys are kept, or are read again.
 			synctest.Test(t, func(t *testing.T) {
@@ -275,7 +275,7 @@ func TestATellingOfOtherKeysThanWereAskedForIsNoticed(t *testing.T) {
 	}
 }
 
-func TestATellingRemembersNoMoreKeysThanItHasRoomForWhetherItReadsThemOrNot(t *testing.T) {
+func TestAReflaggingRemembersNoMoreKeysThanItHasRoomForWhetherItReadsThemOrNot(t *testing.T) {
 	const distinct = toldBytes / 16
 	for wave, isBounded := range map[int64]bool{0: true, 4 * toldBytes: false} {
 		var told [2][]uint64

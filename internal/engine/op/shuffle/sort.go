@@ -30,7 +30,7 @@ type load struct {
 	bareSums bareSums
 }
 
-// bareSums has, by bucket, the sum of the hashes of a morsel's bare keys. It is nil if there are none. A Telling is
+// bareSums has, by bucket, the sum of the hashes of a morsel's bare keys. It is nil if there are none. A Reflagging is
 // for only some buckets, so each is given its own part of the KeyBalance.
 type bareSums []uint64
 

@@ -1,4 +1,4 @@
-package spool
+package backlog
 
 import (
 	"bytes"
@@ -13,8 +13,8 @@ const (
 	lengthSize = 4
 )
 
-// A backlog is a queue of writes. The first are in memory, and the rest in a file with no name, each after its length.
-type backlog struct {
+// A queue holds writes. The first are in memory, and the rest in a file with no name, each after its length.
+type queue struct {
 	first    [][]byte
 	inMemory int // their bytes
 
@@ -22,14 +22,14 @@ type backlog struct {
 	read, written int64
 }
 
-// add returns false if there is no room. An empty backlog has room for anything, even without a disk.
-func (b *backlog) add(data []byte) bool {
+// add returns false if there is no room. An empty queue has room for anything, even without a disk.
+func (b *queue) add(data []byte) bool {
 	if b.written == 0 && b.inMemory < mostInMemory {
 		b.first, b.inMemory = append(b.first, bytes.Clone(data)), b.inMemory+len(data)
 		return true
 	}
 	if b.file == nil {
-		file, err := os.CreateTemp("", "lockstep-spool-")
+		file, err := os.CreateTemp("", "lockstep-backlog-")
 		if err != nil {
 			return false
 		}
@@ -47,7 +47,7 @@ func (b *backlog) add(data []byte) bool {
 }
 
 // take removes the oldest, which must exist.
-func (b *backlog) take() ([]byte, error) {
+func (b *queue) take() ([]byte, error) {
 	if len(b.first) > 0 {
 		data := b.first[0]
 		b.first[0], b.first, b.inMemory = nil, b.first[1:], b.inMemory-len(data)
@@ -65,7 +65,7 @@ func (b *backlog) take() ([]byte, error) {
 	return data, err
 }
 
-func (b *backlog) close() {
+func (b *queue) close() {
 	_ = b.file.Close() // It may be nil.
 	b.file, b.read, b.written = nil, 0, 0
 }

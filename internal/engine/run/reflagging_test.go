@@ -36,7 +36,7 @@ func (w *world) joinPastADeafOwner(args join.Args, deaf lockstep.Rank) (decided 
 				switch must(0, share.Decode(data)); work.Action {
 				case plan.Scanning:
 					s.Absent = slices.Delete([]lockstep.Rank{0, 1, 2, 3}, int(deaf), int(deaf)+1)
-				case plan.Telling:
+				case plan.Reflagging:
 					told = append(told, share.Morsels[at]...)
 				case plan.Deciding:
 					decided.Add(must(lockstep.Decode[plan.Result](s.Reports[rank])).Done[at].Outcomes)

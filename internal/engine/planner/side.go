@@ -8,8 +8,8 @@ import (
 	"lockstep/internal/engine/plan"
 )
 
-// A feed is the build or the probe table of a step, with the operators after its scan. That of a step which lacks one has no rows. It is a schedule.Source.
-type feed struct {
+// A sideTable is the build or the probe table of a step, with the operators after its scan. That of a step which lacks one has no rows. It is a schedule.Source.
+type sideTable struct {
 	// Rows is those that are read. About Passing rows reach the set or the lookup for each.
 	Rows    int64
 	Passing float64
@@ -27,10 +27,10 @@ type feed struct {
 	table *Table
 }
 
-// newFeed goes by the table's pilot sample for a key, if that has been drawn, and otherwise by flow's estimates.
-func newFeed(t *Table, pipe *flow.Pipe, key []int, against []byte) feed {
+// newSideTable goes by the table's pilot sample for a key, if that has been drawn, and otherwise by flow's estimates.
+func newSideTable(t *Table, pipe *flow.Pipe, key []int, against []byte) sideTable {
 	key = scannedFields(pipe, key)
-	s := feed{table: t, Rows: t.Rows, RowBytes: t.RowBytes, Packed: t.Stored, Columns: t.Columns, Clustered: slices.ContainsFunc(key, t.clustered)}
+	s := sideTable{table: t, Rows: t.Rows, RowBytes: t.RowBytes, Packed: t.Stored, Columns: t.Columns, Clustered: slices.ContainsFunc(key, t.clustered)}
 	for i, f := range t.Fields {
 		if slices.Contains(key, i) {
 			s.Pilot.KeyBytes, s.KeyBytes = s.Pilot.KeyBytes+f.InMemory, s.KeyBytes+f.Stored

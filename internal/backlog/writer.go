@@ -1,5 +1,5 @@
-// Package spool keeps a job going while whoever reads its output does not.
-package spool
+// Package backlog keeps a job going while whoever reads its output does not.
+package backlog
 
 import (
 	"context"
@@ -23,7 +23,7 @@ type Writer struct {
 
 	mu      sync.Mutex
 	changed sync.Cond
-	backlog backlog
+	queue   queue
 	given   int  // writes
 	taken   int  // of those
 	stalled bool // The reader has been at one for longer than patience.
@@ -43,7 +43,7 @@ func New(to io.Writer, patience time.Duration) *Writer {
 func (w *Writer) Write(data []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for !w.closed && !w.backlog.add(data) {
+	for !w.closed && !w.queue.add(data) {
 		w.changed.Wait()
 	}
 	if w.closed {
@@ -61,7 +61,7 @@ func (w *Writer) passOn(to io.Writer) {
 	defer close(w.ended)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	defer w.backlog.close()
+	defer w.queue.close()
 	for w.err == nil && (w.taken < w.given || !w.closed) {
 		if w.taken == w.given {
 			w.changed.Wait()
@@ -73,7 +73,7 @@ func (w *Writer) passOn(to io.Writer) {
 
 // passOne lets go of the mutex while it waits for the reader.
 func (w *Writer) passOne(to io.Writer) error {
-	data, err := w.backlog.take()
+	data, err := w.queue.take()
 	if err != nil {
 		return err
 	}

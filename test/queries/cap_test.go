@@ -13,7 +13,7 @@ import (
 )
 
 // afterCrashes runs a query on two workers of 256 MiB, and plans every round as after two crashes.
-// So the job also must not go back to a ration that it has found too small.
+// So the job also must not go back to a cap on memory that it has found too small.
 func (j judge) afterCrashes(t *testing.T, mostRounds int, text string) {
 	t.Helper()
 	program := query.Program

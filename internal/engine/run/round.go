@@ -1,6 +1,6 @@
 // Package run does one rank's share of a round, in a worker. It decides nothing but whether to leave its work to a later round.
 //
-//	step.go       reads the plan, and sets up what serves other ranks
+//	round.go      reads the plan, and sets up what serves other ranks
 //	query.go      a plan's tables, sets and sizes, as the operators need them
 //	operators.go  the package of each operator that asks no other rank
 //	sets.go       the sets that a rank holds, in one pool of memory
@@ -41,14 +41,14 @@ type worker struct {
 	pieces *shuffle.Cache
 	asked  *askedKeys // by the last round that had a Scanning
 	// These are by plan.Set.Name, and outlast an epoch.
-	lastServers map[int]*bucket.Server
-	lastWholes  map[int]*whole
+	lastServers    map[int]*bucket.Server
+	lastBroadcasts map[int]*broadcastSet
 	// fetched returns once the last round's downloads have ended.
 	fetched func()
 }
 
-// A step is one rank's part in one round.
-type step struct {
+// A rankRound is one rank's part in one round.
+type rankRound struct {
 	*worker
 	plan.Task
 	round  *lockstep.Round
@@ -62,15 +62,15 @@ type step struct {
 	newcomer bool
 
 	fetcher scan.Fetcher
-	fills   map[int]*feed // by Work
+	fills   map[int]*filler // by Work
 	// chain has the lookups of the Scanning that ask other ranks. lookup is the one in the step's own set, if there is one.
 	chain  lookup.Chain
 	lookup *lookup.Lookup
 
 	// These are by plan.SetID, and nil for a set of another kind.
-	sets    []*bucket.Set
-	servers []*bucket.Server
-	wholes  []*whole
+	sets       []*bucket.Set
+	servers    []*bucket.Server
+	broadcasts []*broadcastSet
 	// buckets is the server of the step's own set. If there is no such set, it has no buckets.
 	buckets *bucket.Server
 	pool    *bucket.Pool
@@ -84,7 +84,7 @@ type step struct {
 func Step(ctx context.Context, r *lockstep.Round) error { return stepWith(ctx, r, ask.New(r)) }
 
 func stepWith(ctx context.Context, r *lockstep.Round, asker *ask.Asker) (err error) {
-	s := &step{worker: lockstep.Cached[worker](r), round: r, rank: int(r.Rank()), asker: asker, began: time.Now()}
+	s := &rankRound{worker: lockstep.Cached[worker](r), round: r, rank: int(r.Rank()), asker: asker, began: time.Now()}
 	if err := s.open(); err != nil {
 		return lockstep.Fatal(fmt.Errorf("reading the round's plan: %w", err))
 	}
@@ -105,7 +105,7 @@ func stepWith(ctx context.Context, r *lockstep.Round, asker *ask.Asker) (err err
 	return nil
 }
 
-func (s *step) open() (err error) {
+func (s *rankRound) open() (err error) {
 	if err := exactjson.Unmarshal(s.round.Common(), &s.Task); err != nil {
 		return err
 	}
@@ -127,18 +127,18 @@ func (s *step) open() (err error) {
 }
 
 // find returns the place of the round's first work of some kind, or -1.
-func (s *step) find(action plan.Action) int {
+func (s *rankRound) find(action plan.Action) int {
 	return slices.IndexFunc(s.Work, func(w plan.Work) bool { return w.Action == action })
 }
 
-func (s *step) mark(m plan.Mark) {
+func (s *rankRound) mark(m plan.Mark) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.result.Marks[m] = time.Since(s.began)
 }
 
 // about returns a rank's share, and what it has posted.
-func (s *step) about(ctx context.Context, rank int) (*plan.Share, []byte, error) {
+func (s *rankRound) about(ctx context.Context, rank int) (*plan.Share, []byte, error) {
 	encoded, note, err := s.round.About(ctx, lockstep.Rank(rank))
 	if err != nil || rank == s.rank {
 		return &s.share, note, err
@@ -148,7 +148,7 @@ func (s *step) about(ctx context.Context, rank int) (*plan.Share, []byte, error)
 }
 
 // setUp makes what other ranks may ask for. It works until ctx ends, whatever becomes of the rank's own work.
-func (s *step) setUp(ctx context.Context) {
+func (s *rankRound) setUp(ctx context.Context) {
 	s.addFills(ctx)
 	s.holdSets(ctx)
 	if at := s.find(plan.Scanning); at >= 0 {
