@@ -59,6 +59,7 @@ A reply is about 8 bytes longer. The semi join sent 35,342,691 bytes for 35,341,
 
 ## Tests
 
-`TestAWaveJoinsNoRowUnlessEachKeyGotItsOwnAnswerOnce` changes requests and replies on their way. `make mutants` has eight bugs whose names begin with "lookup", the first two of which are those above.
-With the checks switched off, each of them gave wrong rows. With them, each fails before a row is joined.
-Four more run under [drawn jobs](rare-paths-meet.md), on second servers, in merged requests and through the store.
+`TestAWaveJoinsNoRowUnlessEachKeyGotItsOwnAnswerOnce` changes requests and replies on their way. `make mutants` has nine bugs whose names begin with "lookup", the first two of which are those above.
+With the checks, each fails before a row is joined. Eight were also run with the checks switched off, and gave wrong rows.
+Three more run under [drawn jobs](rare-paths-meet.md): the same two, and a swap on the way through the store. Those jobs fail, and none commits wrong rows.
+A swap in a merged request went unnoticed there, since none of the 58 default jobs reached it. So the lookup's own test has merged requests.

@@ -45,8 +45,8 @@ const (
 	stream   = "internal/engine/op/lookup/stream.go"
 	wave     = "internal/engine/op/lookup/wave.go"
 	serve    = "internal/engine/op/lookup/serve.go"
-	// This test has second servers, pages and kept answers on every run, and no match flags. The lookup must fail before it gives a wrong row.
-	asking = "./internal/engine/op/lookup -run TestAnswersAndFlags.*/without_flags"
+	// These have second servers, pages, merged requests and kept answers on every run, and no match flags. The lookup must fail before it gives a wrong row.
+	asking = "./internal/engine/op/lookup -run TestAnswersAndFlags.*/(without_flags|merged)"
 	// These jobs are aimed at no bug. Some must fail or recover, and none may commit wrong rows.
 	drawn     = "-C test ./pairs -parallel=16"
 	manyDrawn = drawn + " -seeds=2000 -failfast -timeout=1h"
@@ -91,8 +91,8 @@ var mutants = []mutant{
 		"if found.Len() > 9 && found.Places[0] != found.Places[1] { found = found.Slice(1, found.Len()) }\nn, size := a.fit(found.Rows)", asking},
 	{1, "drawn: swap two keys' numbers when second servers are asked", stream, marshalPart, marshalPart + swapTwo, drawn},
 	{1, "drawn: drop the last key of each part of a page that is asked again", stream, marshalPart, dropLast + marshalPart, drawn},
-	{1, "drawn: swap two keys' numbers in a merged request", "internal/engine/op/lookup/lookup.go", "\t\ts, q := streams[i], questions[i]\n",
-		"s, q := streams[i], questions[i]\nif n := q.numbers; len(n) > 1 { n[0], n[1] = n[1], n[0] }\n", drawn},
+	{1, "lookup: swap two keys' numbers in a merged request", "internal/engine/op/lookup/lookup.go", "\t\ts, q := streams[i], questions[i]\n",
+		"s, q := streams[i], questions[i]\nif n := q.numbers; len(n) > 2 { n[1], n[2] = n[2], n[1] }\n", asking},
 	{1, "drawn: swap two keys' numbers on their way through the store", "internal/engine/op/lookup/store.go", "\t\t\ts.sent, x.open[s.Owner] =",
 		"if n := q.numbers; len(n) > 1 { n[0], n[1] = n[1], n[0] }\ns.sent, x.open[s.Owner] =", drawn},
 	{1, "drawn: tell the keys of another morsel", fill, "Keys: asked[m.Span]", otherKeys, manyDrawn},

@@ -83,6 +83,8 @@ type trial struct {
 	room      int64
 	// flagless says that no bucket keeps match flags, so owners do not compare the keys that they hear.
 	flagless bool
+	// columns is the width of the grid, if small requests are to be merged.
+	columns int
 	// These, if not nil, are applied to every message on its way.
 	changeRequest func(*request)
 	changeReply   func(*reply)
@@ -153,6 +155,7 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 		Morsels: slices.Repeat([]plan.Morsel{{Stay: rank}}, waves), Format: x.set.Format,
 		Matcher: matcher, Buckets: buckets, Asker: ask.New(r), Answerers: 2, Mark: func(plan.Mark) {},
 	})
+	l.Asker.Columns = x.columns
 	silence := x.asking.Wait
 	if x.heirsDecline {
 		silence = sync.OnceFunc(func() { time.Sleep(3 * ask.Patience) })
@@ -260,6 +263,7 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 		"those without pairs": {answersBeforeLate: 1, firstWave: 100},
 		"without pairs":       {answersBeforeLate: 1},
 		"without flags":       {pairs: true, answersBeforeLate: 20, firstWave: 100, flagless: true},
+		"merged requests":     {pairs: true, answersBeforeLate: 20, firstWave: 100, flagless: true, columns: 2},
 		"heirs out of room":   {pairs: true, answersBeforeLate: 20, heirsDecline: true},
 	} {
 		t.Run(name, func(t *testing.T) {
