@@ -2,7 +2,7 @@
 
 This is how things stood at 835bd5d0, in more detail than the manual keeps. [store.md](../docs/store.md) says what is true now.
 
-Package `store` puts a directory and an S3 bucket behind one interface; [`store/store.go`](../store/store.go) has the contract.
+Package `store` puts a directory and an S3 bucket behind one interface; [`store/contract/contract.go`](../store/contract/contract.go) has the contract.
 
 `make test` holds a directory and versitygw to it. `make stores` installs MinIO and LocalStack, and runs on them the same tests, `--overwrite`
 and the reuse of a location; on MinIO also a join with late hedges, under KMS and the policies of [the template](../docs/lambda.md).
@@ -106,3 +106,9 @@ MinIO breaks off its reply at a damaged part, as a faulty link might. So it is a
 Against damage that comes later, give versitygw
 a file system with checksums, or run `lockstep verify`, which reads every output file and compares its hash with
 the one in `_SUCCESS`. Every Parquet page that the join writes also has a CRC, which a reader may check.
+
+## The packages
+
+`store` was one package of 40 files, in which a bucket, a directory and the retries could all reach each other's fields. It is now the public names, over `contract` (the interface), `internal/request` (limits, retries, hedges), `internal/backend` (uploads in parts, rechecks) and the two back ends.
+
+The interface could not stay in `store` itself: the back ends need its types, and `store.Open` needs the back ends. Having them register themselves would break every program that calls `Open` with no further import. So `store` has aliases of `contract`'s types. The cost is about 300 lines that only pass calls on.

@@ -7,7 +7,7 @@ This is the first design. [Hedging](hedging.md) has since been added, with the c
 
 ## One loop of our own
 
-The SDK's retries are off. `store/call.go` tries again for a minute, with random pauses, and watches each try's *progress*.
+The SDK's retries are off. `store/internal/request/call.go` tries again for a minute, with random pauses, and watches each try's *progress*.
 
 | Option | Why not, or why |
 |---|---|

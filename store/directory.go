@@ -2,325 +2,62 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
-	"io"
 	"io/fs"
-	"os"
-	"path"
-	"path/filepath"
-	"slices"
-	"strings"
-	"syscall"
+	"time"
+
+	"lockstep/store/internal/dirstore"
 )
 
-const (
-	// stagedDir is where uploads wait. Their names never end in .parquet.
-	stagedDir = "_lockstep/staged"
-	// tempPrefix begins the name of a file that Put or Create is writing.
-	tempPrefix = "_lockstep-temp-"
-)
-
-// directory is a Store in a file system. A file gets its name only once its
-// bytes are synced, and a write returns only once that name is synced, with
-// every directory above it.
-type directory struct {
-	client *Client
-	root   string
-}
+// What only a directory can do or tell.
 
 // IsDirectory reports whether s is what [Open] returns for a path.
-func IsDirectory(s Store) bool {
-	_, is := s.(directory)
-	return is
+func IsDirectory(s Store) bool { return dirstore.IsDirectory(s) }
+
+// WithUnneeded returns a context whose listings pass over a local directory that may not be opened, if unneeded
+// says so of its key. It is then listed as an empty object. With any other context, those under a name that begins with a dot are.
+func WithUnneeded(ctx context.Context, unneeded func(key string) bool) context.Context {
+	return dirstore.WithUnneeded(ctx, unneeded)
 }
 
-func (d directory) URL(key string) string {
-	// Cleaned as if from the top, no key can lead out of the root.
-	return filepath.Join(d.root, path.Clean("/"+key))
+// CheckWritable fails if a directory could neither be written to nor made. It writes nothing, so it cannot tell of a bucket.
+func CheckWritable(s Store) error { return dirstore.CheckWritable(s) }
+
+// CheckRemovable fails if a fenced Remove would fail at one of the keys, as far as the store
+// can tell beforehand. A bucket cannot. It removes nothing.
+func CheckRemovable(ctx context.Context, s Store, keys []string) error {
+	return dirstore.CheckRemovable(ctx, s, keys)
 }
 
-func (d directory) List(ctx context.Context, prefix string) (objects []Object, err error) {
-	err = d.client.retryFile(ctx, &d.client.lists, func() error {
-		objects = nil
-		stat := d.followNeeded(ctx, func(key string) {
-			if strings.HasPrefix(key, prefix) {
-				objects = append(objects, Object{Key: key})
-			}
-		})
-		return d.walk("", prefix, stat, func(key string, info fs.FileInfo) error {
-			isFile := info.Mode().IsRegular() || info.Mode()&fs.ModeSymlink != 0
-			if isFile && !strings.HasPrefix(key, stagedDir+"/") && !strings.HasPrefix(path.Base(key), tempPrefix) {
-				objects = append(objects, Object{key, info.Size(), version(info)})
-			}
-			return nil
-		})
-	})
-	slices.SortFunc(objects, byKey)
-	return objects, err
+// CheckPublishable fails if one of the uploads could not be published as it is named, once the keys that are going have been
+// removed. A bucket can hold any. It makes nothing visible.
+func CheckPublishable(ctx context.Context, s Store, uploads []Staged, going []string) error {
+	return dirstore.CheckPublishable(ctx, s, uploads, going)
 }
 
-// follow describes what a name leads to. A link that leads nowhere is listed as
-// itself, so that reading it fails, where leaving it out would lose a file's rows.
-func follow(name string) (fs.FileInfo, error) {
-	info, err := os.Stat(name)
-	if missing(err) {
-		return os.Lstat(name)
-	}
-	return info, err
+// LinkedPartitions returns the keys of the partitions that are symbolic links. No listing shows one that leads to an empty folder.
+func LinkedPartitions(ctx context.Context, s Store) (links []string, err error) {
+	return dirstore.LinkedPartitions(ctx, s)
 }
 
-func byKey(a, b Object) int { return strings.Compare(a.Key, b.Key) }
+// MovedAt returns when a directory was renamed or given other attributes, if its entries have not changed since. Otherwise, and in a bucket, it is zero.
+func MovedAt(s Store, key string) time.Time { return dirstore.MovedAt(s, key) }
 
-// walk visits what is at or under key and begins with prefix, a directory after
-// its contents. stat decides whether symbolic links below the root are followed.
-func (d directory) walk(key, prefix string, stat func(string) (fs.FileInfo, error), visit func(string, fs.FileInfo) error) error {
-	name := d.URL(key)
-	info, err := stat(name)
-	if key == "" {
-		info, err = os.Stat(name)
-	}
-	if err != nil {
-		return unlessMissing(err)
-	}
-	if info.IsDir() {
-		entries, err := os.ReadDir(name)
-		if err != nil {
-			return unlessMissing(err)
-		}
-		for _, entry := range entries {
-			child := path.Join(key, entry.Name())
-			if strings.HasPrefix(child, prefix) || strings.HasPrefix(prefix, child+"/") {
-				if err := d.walk(child, prefix, stat, visit); err != nil {
-					return err
-				}
-			}
-		}
-		key += "/"
-	}
-	if !strings.HasPrefix(key, prefix) {
-		return nil
-	}
-	return visit(key, info)
-}
+// EntriesChangedAt returns when a directory last gained or lost an entry. In a bucket it is zero.
+func EntriesChangedAt(s Store) time.Time { return dirstore.EntriesChangedAt(s) }
 
-// version ends in the inode's change time, since cp -p can rewrite a file and keep all the rest.
-func version(info fs.FileInfo) string {
-	stat := info.Sys().(*syscall.Stat_t)
-	return fmt.Sprintf("%x-%x-%x/%x", stat.Ino, info.Size(), info.ModTime().UnixNano(), changeTime(stat))
-}
+// BornBefore reports whether a file or folder is known to have been made before t. No bucket tells, nor does every file system.
+func BornBefore(s Store, key string, t time.Time) bool { return dirstore.BornBefore(s, key, t) }
 
-// sameFile compares versions without their change times. That is enough for a file that only we
-// write, which is never in place, and whose change time moves whenever it gains or loses a name.
-func sameFile(a, b string) bool { return path.Dir(a) == path.Dir(b) }
+// ChangeTime returns when a file's inode was last changed, in nanoseconds. Unlike the time of modification, it cannot be set.
+func ChangeTime(info fs.FileInfo) int64 { return dirstore.ChangeTime(info) }
 
-// ErrCopied is an ErrChanged of a file that has the size and time of the one that was listed, but is another.
-var ErrCopied = fmt.Errorf("%w: this is a copy of the file that was listed", ErrChanged)
+// DirectoryID returns what tells a local directory from another that takes its place: its inode, its device and this
+// machine's name. Then comes what [HasSameEntries] compares. The numbers are 0 if none is there, as for a bucket.
+// It is empty if the file system does not tell.
+func DirectoryID(url string) string { return dirstore.DirectoryID(url) }
 
-func isCopy(a, b string) bool {
-	inodeA, restA, _ := strings.Cut(path.Dir(a), "-")
-	inodeB, restB, _ := strings.Cut(path.Dir(b), "-")
-	return inodeA != inodeB && restA == restB
-}
+// IsSameDirectory reports whether the directory with a [DirectoryID] is still at url. Each machine has its own number for a shared device.
+func IsSameDirectory(id, url string) (bool, error) { return dirstore.IsSameDirectory(id, url) }
 
-func missing(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
-}
-
-func unlessMissing(err error) error {
-	if missing(err) {
-		return nil
-	}
-	return err
-}
-
-func (d directory) Get(ctx context.Context, key string) (data []byte, err error) {
-	err = d.client.retryFile(ctx, &d.client.reads, func() (err error) {
-		data, err = os.ReadFile(d.URL(key))
-		return err
-	})
-	if missing(err) || errors.Is(err, syscall.EISDIR) {
-		return nil, fmt.Errorf("%s: %w", d.URL(key), ErrNotFound)
-	}
-	d.client.bytesRead.Add(int64(len(data)))
-	return data, err
-}
-
-func (d directory) ReadAt(ctx context.Context, o Object, p []byte, offset int64) error {
-	name := d.URL(o.Key)
-	return d.client.retryFile(ctx, &d.client.reads, func() error {
-		f, err := os.Open(name)
-		if missing(err) {
-			if link, err := os.Lstat(name); err == nil && o.Version == version(link) {
-				return fmt.Errorf("%s is a symbolic link whose target is gone, so restore that or remove the link: %w", name, ErrNotFound)
-			}
-			return fmt.Errorf("%s: %w", name, gone(o))
-		} else if err != nil {
-			return err
-		}
-		defer f.Close()
-		n, readErr := f.ReadAt(p, offset)
-		d.client.bytesRead.Add(int64(n))
-		// Looking after the read catches a file that was changed in place during it.
-		info, err := f.Stat()
-		switch {
-		case err != nil:
-			return err
-		case isCopy(o.Version, version(info)):
-			return fmt.Errorf("%s: %w", name, ErrCopied)
-		case o.Version != "" && o.Version != version(info) && sameFile(o.Version, version(info)):
-			return fmt.Errorf("%s: %w: it was rewritten with its old size and time, or has had a chmod, a chown or a new hard link, which look the same", name, ErrChanged)
-		case o.Version != "" && o.Version != version(info):
-			return fmt.Errorf("%s: %w", name, ErrChanged)
-		case errors.Is(readErr, io.EOF):
-			return fmt.Errorf("%s: %w", name, ErrShort)
-		}
-		return readErr
-	})
-}
-
-// gone is the error for an object that is not there. If a version of it was
-// pinned, that is a change too.
-func gone(o Object) error {
-	if o.Version != "" {
-		return fmt.Errorf("%w: %w", ErrChanged, ErrNotFound)
-	}
-	return ErrNotFound
-}
-
-func (d directory) Put(ctx context.Context, key string, parts ...[]byte) error {
-	return d.write(ctx, key, parts, os.Rename)
-}
-
-func (d directory) Create(ctx context.Context, key string, data []byte) error {
-	taken := false
-	err := d.write(ctx, key, [][]byte{data}, func(temp, name string) error {
-		// A link, unlike a rename, fails if the name is taken. The name is synced
-		// even then, since the first writer may have died before it did that.
-		err := os.Link(temp, name)
-		taken = errors.Is(err, fs.ErrExist)
-		if taken {
-			return nil
-		}
-		return err
-	})
-	if err == nil && taken {
-		return sameAs(ctx, d, key, data)
-	}
-	return err
-}
-
-// write syncs parts to a temporary file beside key, and has place name it.
-func (d directory) write(ctx context.Context, key string, parts [][]byte, place func(temp, name string) error) error {
-	name := d.URL(key)
-	// Working files that are reached through a link are those of another location.
-	if link := d.linkAbove(key); strings.HasPrefix(link+"/", path.Dir(stagedDir)+"/") {
-		return errThroughLink(name, d.URL(link))
-	}
-	var temps []string
-	return d.client.retryFile(ctx, &d.client.writes, func() error {
-		// An earlier try may have failed to remove its file, which may be linked to the key by now.
-		temp := filepath.Join(filepath.Dir(name), tempPrefix+rand.Text())
-		temps = append(temps, temp)
-		err := createEmpty(temp)
-		if err == nil {
-			err = d.writeSynced(temp, 0, parts)
-		}
-		if err == nil {
-			err = place(temp, name)
-		}
-		for _, temp := range temps {
-			_ = os.Remove(temp) // a rename has taken it already
-		}
-		if err != nil {
-			return fmt.Errorf("writing %s: %w", name, err)
-		}
-		return d.syncNames(name)
-	})
-}
-
-func (d directory) Sync(ctx context.Context, key string) error {
-	return d.client.retryFile(ctx, &d.client.writes, func() error {
-		err := d.syncNames(d.URL(key))
-		if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
-			return nil // Nothing can have been written here.
-		}
-		return err
-	})
-}
-
-// createEmpty makes a new file, and the directories above it.
-func createEmpty(name string) error {
-	// A Delete may remove an empty directory between the two steps.
-	for range mostRaces {
-		f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-		if err == nil {
-			return f.Close()
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			err = makeDirs(filepath.Dir(name))
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return fmt.Errorf("the directory of %s keeps disappearing", name)
-}
-
-// makeDirs is os.MkdirAll that syncs the name of each directory that it makes.
-func makeDirs(dir string) error {
-	err := os.Mkdir(dir, 0o777)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = makeDirs(filepath.Dir(dir))
-		if err == nil {
-			err = os.Mkdir(dir, 0o777)
-		}
-	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	if err := syncDir(filepath.Dir(dir)); !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	syscall.Sync() // A drop box may be written to, but not opened to be synced by itself.
-	return nil
-}
-
-// writeSynced writes to a file that exists, so that a writer that wakes after
-// its file was discarded does not bring it back.
-func (d directory) writeSynced(name string, offset int64, parts [][]byte) error {
-	f, err := os.OpenFile(name, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	for _, p := range parts {
-		if _, err := f.WriteAt(p, offset); err != nil {
-			return err
-		}
-		offset += int64(len(p))
-	}
-	d.client.bytesWritten.Add(totalSize(parts))
-	return f.Sync()
-}
-
-// syncNames syncs every directory from that of name up to the root. Another
-// process may have made one of them a moment ago, and not have synced it yet.
-func (d directory) syncNames(name string) error {
-	for {
-		name = filepath.Dir(name)
-		if err := syncDir(name); err != nil || len(name) <= len(d.root) {
-			return err
-		}
-	}
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
-}
+// HasSameEntries reports whether a directory is known to have the entries and the jobs that it had at its [DirectoryID].
+func HasSameEntries(id, url string) bool { return dirstore.HasSameEntries(id, url) }

@@ -48,7 +48,7 @@ var long = []goTests{
 	{dir: "internal/sim", cores: 8, env: simulation, flags: "-seeds 10000"},
 	{dir: "internal/location", cores: 4, env: simulation},
 	{dir: "internal/sim", cores: 2, race: true},
-	{dir: "store", cores: 2, race: true},
+	{dir: "store/internal/request", cores: 2, race: true},
 	{dir: "test/queries", cores: 4, each: true},
 	{dir: "test/pairs", cores: 4},
 	{dir: "test/expressions", cores: 4},

@@ -79,6 +79,7 @@ func TestVerifySharesNoCodeWithTheJoin(t *testing.T) {
 
 func TestComputingOnRowsNeedsNothingOfJobsOrStores(t *testing.T) {
 	for pkg, unwanted := range map[string][]string{
+		"./store/contract":       {"lockstep/internal/", "github.com/aws/"},
 		"./internal/engine/expr": {"lockstep/internal/coordinator", "lockstep/store", "github.com/aws/"},
 		"./internal/engine/key":  {"lockstep/internal/coordinator", "lockstep/store", "github.com/aws/", "lockstep/internal/engine/sql"},
 	} {

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package store
-
-import "time"
-
-// limitFlight has nothing to do where no worker runs.
-func (*Client) limitFlight(int, time.Duration, bool) {}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package request
+
+import "time"
+
+// limitFlight has nothing to do where no worker runs.
+func (*Client) limitFlight(int, time.Duration, bool) {}

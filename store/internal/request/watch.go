@@ -1,0 +1,132 @@
+package request
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"lockstep/store/contract"
+)
+
+// ProgressBytes is the least that ends a silence. Once that has lasted for starvedAfter,
+// a try needs only its share of them, since tries that run together divide the link.
+const ProgressBytes, starvedAfter = 32 << 10, time.Second
+
+// ErrLost ends a try whose call no longer needs it.
+var ErrLost = errors.New("another try of the request came first")
+
+type linkKey struct{}
+
+// WithSharedLink implements store.WithSharedLink, which documents it.
+func WithSharedLink(ctx context.Context, moved func() int64) context.Context {
+	return context.WithValue(ctx, linkKey{}, moved)
+}
+
+// A Watch follows the progress of one try, and cuts it off after a long silence.
+//
+// Its measure is the try's lag: how far it has fallen behind its kind's pace.
+// Lag grows by a second for each second, and each byte moved takes its worth off
+// again, down to zero. So waiting for a connection or an answer, stalling and
+// crawling all show in one number, and a long transfer on a full link does not.
+type Watch struct {
+	kind   *Kind
+	cuts   int // how many earlier tries of its call were cut off
+	Cancel context.CancelCauseFunc
+	body   *frontier
+
+	mu             sync.Mutex
+	heard          time.Time     // when the last silence ended; zero until the try starts
+	lag, longest   time.Duration // the lag then, and the longest silence
+	moving         time.Duration // from its start until then
+	bytes, counted int64         // moved by now, and by then
+	withdrawn      bool
+	others         func() int64 // see WithSharedLink; nil if there are none
+	othersCounted  int64        // when the last silence ended
+}
+
+// start begins the try's clock, and reports whether it may still be sent. ctx must end with the try.
+func (w *Watch) start(ctx context.Context) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.heard = time.Now()
+	if w.others, _ = ctx.Value(linkKey{}).(func() int64); w.others != nil {
+		w.othersCounted = w.others()
+	}
+	go w.cutWhenSilent(ctx)
+	return !w.withdrawn
+}
+
+// cutWhenSilent goes by what the kind has learned by then. When a store becomes busy,
+// all the tries that show it have begun before the first of them is answered.
+func (w *Watch) cutWhenSilent(ctx context.Context) {
+	for left := w.kind.leastSilence; left > 0; left = w.kind.timeout(w.cuts) - w.Progress().silence {
+		if Sleep(ctx, left) != nil {
+			return
+		}
+	}
+	w.Cancel(contract.ErrSilent)
+}
+
+// Moved counts n bytes of progress. If it returns an error, they must not be sent.
+func (w *Watch) Moved(n int) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.withdrawn {
+		return ErrLost
+	}
+	w.bytes += int64(n)
+	silence, least := time.Since(w.heard), int64(ProgressBytes)
+	if silence >= starvedAfter {
+		least /= max(w.kind.running.Load(), 1)
+	}
+	if w.bytes-w.counted >= least {
+		w.lag = max(w.lag+silence-w.kind.progress(w.bytes-w.counted, silence)-w.takeOthersTime(), 0)
+		w.moving += silence
+		w.heard, w.longest, w.counted = w.heard.Add(silence), max(w.longest, silence), w.bytes
+	}
+	return nil
+}
+
+// takeOthersTime returns what the link's other traffic excuses of the silence that has ended. Its bytes keep the pace as the try's own do.
+func (w *Watch) takeOthersTime() time.Duration {
+	rate, before := w.kind.client.Budget.Load().rate, w.othersCounted
+	if w.others == nil || rate == 0 {
+		return 0
+	}
+	w.othersCounted = w.others()
+	return Seconds(float64(w.othersCounted-before) / (paceShare * rate))
+}
+
+// Answered ends the silence of a try that makes several requests, when one of them has been answered.
+func (w *Watch) Answered() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	silence := time.Since(w.heard)
+	w.heard, w.lag, w.longest = w.heard.Add(silence), w.lag+silence, max(w.longest, silence)
+}
+
+// A Progress is how a try stands. It is zero for one that has not started.
+type Progress struct {
+	lag, silence, longest, moving time.Duration
+	Bytes                         int64
+}
+
+func (w *Watch) Progress() Progress {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.heard.IsZero() {
+		return Progress{}
+	}
+	silence := time.Since(w.heard)
+	return Progress{w.lag + silence, silence, max(w.longest, silence), w.moving, w.bytes}
+}
+
+// withdraw makes sure that the store never gets the whole of a request with a
+// body of this size. It returns false if that is too late.
+func (w *Watch) withdraw(size int64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.withdrawn = w.heard.IsZero() || w.bytes < size
+	return w.withdrawn
+}

@@ -1,0 +1,111 @@
+package s3store
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"lockstep/store/contract"
+	"lockstep/store/internal/backend"
+	"lockstep/store/internal/request"
+)
+
+func TestCompletionsOverlapOnlyIfNoCopyOfAPartCanStillLand(t *testing.T) {
+	for _, firstPartTakes := range []time.Duration{0, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &smallStore{objects: map[string][]byte{}}
+			var parts, completing atomic.Int64
+			var overlapped atomic.Bool
+			slow := func(r *http.Request) (*http.Response, error) {
+				reply, err := s.Do(r)
+				var wait time.Duration
+				switch query := r.URL.Query(); {
+				case query.Has("partNumber") && parts.Add(1) == 1:
+					wait = firstPartTakes
+				case query.Has("uploadId") && r.Method == http.MethodPost:
+					wait = 3 * time.Second
+					overlapped.CompareAndSwap(false, completing.Add(1) > 1)
+					defer completing.Add(-1)
+				}
+				if err := request.Sleep(r.Context(), wait); err != nil {
+					return nil, err
+				}
+				return reply, err
+			}
+			api := s3.New(s3.Options{Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1, HTTPClient: doFunc(slow)})
+			worker, coordinator := newBucket(request.NewClient(contract.Limits{}), api, "test", ""), newBucket(request.NewClient(contract.Limits{}), api, "test", "")
+			ctx := backend.WithRecheck(t.Context(), backend.RecheckNever)
+			upload, _ := worker.Stage(ctx, "new")
+			_, _ = upload.Write(someRows)
+			staged, err := upload.Finish()
+			if err == nil {
+				err = coordinator.Publish(ctx, staged)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if isLate := firstPartTakes > 0; isLate != (parts.Load() > 1) || isLate == overlapped.Load() {
+				t.Errorf("a part that took %s was sent %d times, and completions overlapped: %t", firstPartTakes, parts.Load(), overlapped.Load())
+			}
+			if sent := worker.client.Requests(); sent.BytesWritten-sent.BytesResent != int64(len(someRows)) {
+				t.Errorf("of %d bytes, %d count as sent again", sent.BytesWritten, sent.BytesResent)
+			}
+			time.Sleep(time.Minute) // for the losers
+		})
+	}
+}
+
+func TestAPartThatAGatewayGaveUpOnCanStillLand(t *testing.T) {
+	for status, isLate := range map[int]bool{http.StatusGatewayTimeout: true, http.StatusServiceUnavailable: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &smallStore{objects: map[string][]byte{}}
+			var parts atomic.Int64
+			gateway := func(r *http.Request) (*http.Response, error) {
+				reply, err := s.Do(r)
+				if r.URL.Query().Has("partNumber") && parts.Add(1) == 1 {
+					reply.StatusCode = status
+				}
+				return reply, err
+			}
+			api := s3.New(s3.Options{Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1, HTTPClient: doFunc(gateway)})
+			upload, _ := newBucket(request.NewClient(contract.Limits{}), api, "test", "").Stage(t.Context(), "new")
+			_, _ = upload.Write(someRows)
+			if staged, err := upload.Finish(); err != nil || strings.HasSuffix(staged.Handle, latePart) != isLate {
+				t.Errorf("after a %d the handle is %q: %v", status, staged.Handle, err)
+			}
+		})
+	}
+}
+
+func TestACompletionOnLocalStackIsNotHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &smallStore{objects: map[string][]byte{}}
+		var completions atomic.Int64
+		localStack := func(r *http.Request) (*http.Response, error) {
+			if r.URL.Query().Has("uploadId") && r.Method == http.MethodPost && completions.Add(1) == 1 {
+				time.Sleep(4 * time.Second)
+			}
+			reply, err := s.Do(r)
+			if err == nil {
+				reply.Header.Set("X-Localstack", "true")
+			}
+			return reply, err
+		}
+		api := s3.New(s3.Options{Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1, HTTPClient: doFunc(localStack)})
+		ctx := backend.WithRecheck(t.Context(), backend.RecheckNever)
+		upload, _ := newBucket(request.NewClient(contract.Limits{}), api, "test", "").Stage(ctx, "new")
+		_, _ = upload.Write(someRows)
+		staged, err := upload.Finish()
+		if err == nil {
+			err = newBucket(request.NewClient(contract.Limits{}), api, "test", "").Publish(ctx, staged)
+		}
+		if time.Sleep(time.Minute); err != nil || completions.Load() != 1 {
+			t.Errorf("it was completed %d times: %v", completions.Load(), err)
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package s3store
+
+import (
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"lockstep/store/contract"
+	"lockstep/store/internal/request"
+)
+
+// serverWith returns a bucket whose server adds a header to each reply. alter may hold a reply up, or change it.
+func serverWith(header, value string, alter func(*http.Request, *http.Response) error) *Bucket {
+	s := &smallStore{objects: map[string][]byte{}}
+	server := func(r *http.Request) (*http.Response, error) {
+		reply, err := s.Do(r)
+		if err == nil {
+			reply.Header.Set(header, value)
+			err = alter(r, reply)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return reply, nil
+	}
+	api := s3.New(s3.Options{Region: "here", BaseEndpoint: new("http://store"), UsePathStyle: true, RetryMaxAttempts: 1, HTTPClient: doFunc(server)})
+	return newBucket(request.NewClient(contract.Limits{}), api, "test", "")
+}
+
+func TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready(t *testing.T) {
+	for name, first := range map[string]struct {
+		takes      time.Duration
+		status     int
+		sent       int64
+		isFinished bool
+	}{
+		"slow":              {15 * time.Second, http.StatusOK, 1, true},
+		"silent":            {time.Hour, http.StatusOK, 1, false},
+		"a gateway gave up": {0, http.StatusGatewayTimeout, 1, false},
+		"throttled":         {0, http.StatusServiceUnavailable, 2, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var parts atomic.Int64
+			b := serverWith("Server", "SeaweedFS 30GB 4.53", func(r *http.Request, reply *http.Response) error {
+				if !r.URL.Query().Has("partNumber") || parts.Add(1) > 1 {
+					return nil
+				}
+				reply.StatusCode = first.status
+				return request.Sleep(r.Context(), first.takes)
+			})
+			upload, _ := b.Stage(t.Context(), "new")
+			_, _ = upload.Write(someRows)
+			_, err := upload.Finish()
+			isMadeAgain := errors.Is(err, contract.ErrNotFound) && errors.Is(err, contract.ErrSilent)
+			if time.Sleep(time.Minute); parts.Load() != first.sent || first.isFinished != (err == nil) || first.isFinished == isMadeAgain {
+				t.Errorf("%s: the part was sent %d times, and the upload has ended with %v", name, parts.Load(), err)
+			}
+		})
+	}
+}
+
+func TestLocalStackHoldsOnlyTheOutputOfTests(t *testing.T) {
+	for setting, want := range map[string]error{"": contract.ErrLocalStack, "0": contract.ErrLocalStack, "1": nil} {
+		t.Setenv(contract.LocalStackVariable, setting)
+		synctest.Test(t, func(t *testing.T) {
+			b := serverWith("X-Localstack", "true", func(r *http.Request, reply *http.Response) error {
+				if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+					reply.StatusCode = http.StatusPreconditionFailed
+				}
+				return nil
+			})
+			if err := CheckCreateOnce(t.Context(), b, "probe"); !errors.Is(err, want) {
+				t.Errorf("with the variable at %q, the verdict is %v", setting, err)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
