@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -274,7 +273,7 @@ func (r *race[T]) failed(ctx context.Context, err error, moved int64) error {
 	} else if r.isOutOfTime() {
 		return fmt.Errorf("%w (%w: %d tries in %s)", err, contract.ErrUnavailable, r.entered, time.Since(r.firstFailure).Round(time.Second))
 	}
-	r.enter(ctx, rand.N(r.pause))
+	r.enter(ctx, r.Kind.client.jitter.below(r.pause))
 	r.pause = min(2*r.pause, LongestPause)
 	if errors.Is(err, ErrThrottled) && time.Since(r.firstFailure) < briefThrottling {
 		r.pause = min(r.pause, probeInterval)

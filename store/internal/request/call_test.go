@@ -25,9 +25,16 @@ type caller struct {
 }
 
 func onFakeClock(t *testing.T, connections int, test func(caller)) {
+	withSeed(t, 0, connections, test)
+}
+
+// withSeed is onFakeClock for a test that needs several runs with other pauses.
+func withSeed(t *testing.T, seed, connections int, test func(caller)) {
 	synctest.Test(t, func(t *testing.T) {
 		// The client is made here, since waiting on a channel from outside would stop the clock.
-		test(caller{t, NewClient(contract.Limits{Connections: connections}).Reading})
+		client := NewClient(contract.Limits{Connections: connections})
+		client.jitter = newJitter(uint64(seed))
+		test(caller{t, client.Reading})
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,7 @@ type Client struct {
 	access   contract.Access
 
 	contact contact
+	jitter  *jitter
 	Ahead   sync.Map // of *readAhead, by Object with its whole URL
 
 	// The kinds of request to S3.
@@ -79,7 +81,7 @@ func (b *Budget) usableRate() float64 { return min(cmp.Or(b.rate, ConnectionRate
 
 // NewClient returns a Client that has sent no request.
 func NewClient(l contract.Limits) *Client {
-	c := &Client{access: contract.Access{Regions: map[string]string{}}}
+	c := &Client{jitter: newJitter(rand.Uint64()), access: contract.Access{Regions: map[string]string{}}}
 	reads, writes := &window{turn: newPrioritySemaphore(1)}, &window{turn: newPrioritySemaphore(1)}
 	newKind := func(w *window, counter *atomic.Int64, usualWait, leastSilence time.Duration, hedgeTokens float64) *Kind {
 		return &Kind{client: c, window: w, counter: counter, UsualWait: usualWait, leastSilence: leastSilence, hedgeTokens: hedgeTokens}

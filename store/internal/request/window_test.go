@@ -79,8 +79,8 @@ func TestRefusalsSlowTheSenderNoMoreThanTheyMust(t *testing.T) {
 func TestRefusalsSlowAFewCallsNoMoreThanTheyMust(t *testing.T) {
 	const runs = 20
 	over, mean := 0, 0.0
-	for range runs {
-		onFakeClock(t, 512, func(t caller) {
+	for seed := range runs {
+		withSeed(t, seed, 512, func(t caller) {
 			start := time.Now()
 			tries := t.load(112, 1, eachSecond(88))
 			if took := time.Since(start); took > Seconds(1.4) {
@@ -102,7 +102,7 @@ func TestRefusalsSlowAFewCallsNoMoreThanTheyMust(t *testing.T) {
 func TestAFifthRefusedSeldomSlowsTheSenderMuch(t *testing.T) {
 	took := make([]time.Duration, 45)
 	for i := range took {
-		onFakeClock(t, 512, func(t caller) {
+		withSeed(t, i, 512, func(t caller) {
 			start := time.Now()
 			if tries := t.load(500, 10, atRandom(0.2)); tries > 1.3 {
 				t.Errorf("%.2f tries each", tries)
