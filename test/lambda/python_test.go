@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -27,11 +26,15 @@ func TestAPythonProgramRunsUnderTheEmulatorWithItsRequirements(t *testing.T) {
 	run(t, pip, "-m", "pip", "install", "--target", client, "awslambdaric==4.2.3")
 	printed, err := exec.Command(bare, "-c", "import sys; print(*sys.version_info[:2], sep='.')").Output()
 	check(t, err)
-	version := strings.TrimSpace(string(printed))
+	// This machine's Python stands in for the runtime's, and may be older than any that deploy takes. So pip fetches the wheels for it.
+	const version = "3.13"
+	script := `#!/bin/bash
+[[ "$*" = *"--python-version ` + version + ` "* ]] && exec "` + pip + `" "$@" --python-version ` + string(printed)
+	run(t, "sh", "-c", `printf %s "$1" > "$0" && chmod +x "$0"`, dir+"/python", script)
 
 	p, setting := newPlatform(t)
 	env := append(s3server.Env(server.Endpoint), setting)
-	command.Succeed(t, append(slices.Clone(env), "LOCKSTEP_PYTHON="+pip), "deploy", program, "--lambda", "function",
+	command.Succeed(t, append(slices.Clone(env), "LOCKSTEP_PYTHON="+dir+"/python"), "deploy", program, "--lambda", "function",
 		"--zip", bucket+"/code.zip", "--arch", runtime.GOARCH, "--python-version", version)
 	code := <-p.code
 	if code.S3Bucket != s3server.Bucket || p.configuration.Runtime != "python"+version {

@@ -62,8 +62,12 @@ func TestAFileAddedToAnInputIsRefusedUntilOverwriteIsGiven(t *testing.T) {
 			_, err = job.Judge()
 			must(t, err)
 
-			run(t, job, 0, "", "--overwrite")
-			run(t, job, 0, "")
+			var id []string
+			if onS3 { // The late file was put behind the server's back, and has no ETag.
+				id = []string{"--run-id", "night"}
+			}
+			run(t, job, 0, "", append(id, "--overwrite")...)
+			run(t, job, 0, "", id...)
 			must(t, duck.Join{Left: data.Dir + "/variants", Right: data.Dir + "/samples", On: []string{"sample_id"}}.Compare(job.Out))
 		})
 	}
