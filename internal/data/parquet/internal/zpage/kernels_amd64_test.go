@@ -1,0 +1,21 @@
+package zpage
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+)
+
+func FuzzTheAssemblyGivesTheBytesOfItsTwins(f *testing.F) {
+	for seed := range uint64(seeds) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		pages := drawColumn(seed)
+		byDefault := compressAll(pages)
+		defer func(was bool) { useAssembly = was }(useAssembly)
+		if useAssembly = false; !slices.EqualFunc(byDefault, compressAll(pages), bytes.Equal) {
+			t.Fatal("the frames differ")
+		}
+	})
+}

@@ -1,0 +1,188 @@
+package zpage
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+)
+
+// LongestValue is the most bytes that a value may have in a page, with its length, to be given a match.
+const LongestValue = blockBytes / 2
+
+const (
+	lengthBytes = 4 // before each string of a plain page
+	// So many values are taken at a time, so that what is made of them stays in the cache.
+	valuesAtOnce = 8192
+)
+
+// scratch is the memory that a Frame uses again.
+type scratch struct {
+	items           []item
+	found           []sequence
+	texts           []text
+	literals, plain []byte
+	fresh           []int32
+	places          []uint32
+	entries         columnar.Column
+}
+
+// Plain adds values in Parquet's plain encoding. Each has width bytes, or is a string if that is 0.
+func (f *Frame) Plain(plain []byte, width int) {
+	switch width {
+	case 0:
+		f.strings(plain)
+	case 4:
+		numbers(f, plain, mem.View[uint32](plain))
+	case 8:
+		numbers(f, plain, mem.View[uint64](plain))
+	default:
+		f.Bytes(plain)
+	}
+}
+
+// numbers makes a match of each that equals the one before, if there are such, as when rows are grouped by a key.
+func numbers[T uint32 | uint64](f *Frame, plain []byte, values []T) {
+	const sampleStep, leastShare = 16, 64
+	equal := 0
+	for i := 1; i < len(values); i += sampleStep {
+		equal += mem.Bit(values[i] == values[i-1])
+	}
+	if equal*sampleStep*leastShare <= len(values) {
+		f.Bytes(plain)
+		return
+	}
+	width, last := uint32(len(plain)/len(values)), ^values[0]
+	for some := range slices.Chunk(values, valuesAtOnce) {
+		items, literals, n := mem.Resize(&f.items, len(some)), mem.View[T](mem.Resize(&f.literals, len(some)*int(width))), 0
+		for i, v := range some {
+			repeats := mem.Bit(v == last)
+			items[i], literals[n] = item{width & -uint32(repeats), width, width}, v
+			n, last = n+1-repeats, v
+		}
+		f.addItems(items, f.literals)
+	}
+}
+
+func (f *Frame) strings(plain []byte) {
+	if cap(plain)-len(plain) < slack {
+		f.plain = append(mem.Grow(f.plain[:0], len(plain)+slack), plain...)
+		plain = f.plain
+	}
+	for len(plain) > 0 {
+		texts, n, start := mem.Resize(&f.texts, valuesAtOnce), 0, uint32(0)
+		for ; n < len(texts) && int(start) < len(plain); n++ {
+			size := lengthBytes + binary.LittleEndian.Uint32(plain[start:])
+			if size > LongestValue {
+				break
+			}
+			texts[n], start = text{start, f.place + start, uint32(n)}, start+size
+		}
+		if n > 0 {
+			items := mem.Resize(&f.items, n)
+			f.addItems(items, f.matchTexts(plain[:start], texts[:n], items))
+		} else {
+			start = lengthBytes + binary.LittleEndian.Uint32(plain)
+			f.Bytes(plain[:start])
+		}
+		plain = plain[start:]
+	}
+}
+
+// Repeats adds the entries of a dictionary that some indexes name, in the plain encoding. An entry is spelled out the first time,
+// and is a match from then on. So unlike in a page of indexes, a value that comes only once pays for no index.
+// An entry has at least 4 bytes in that encoding, and at most LongestValue.
+func (f *Frame) Repeats(indexes []int32, entries *columnar.Column) {
+	places := mem.Resize(&f.places, entries.Slots()) // where each was last, which is never 0
+	clear(places)
+	for some := range slices.Chunk(indexes, valuesAtOnce) {
+		items := mem.Resize(&f.items, len(some))
+		if entries.Leaf.Width > 0 {
+			f.addItems(items, f.repeatFixed(some, entries, items))
+		} else {
+			f.addItems(items, f.repeatStrings(some, entries, items))
+		}
+	}
+}
+
+// repeatFixed fills in an item for each index, and returns the literals.
+func (f *Frame) repeatFixed(indexes []int32, entries *columnar.Column, items []item) []byte {
+	fresh, n, places := mem.Resize(&f.fresh, len(indexes)), 0, f.places
+	place, width := f.place, uint32(entries.Leaf.Width)
+	for i, index := range indexes {
+		was := places[index]
+		repeats := mem.Bit(was != 0)
+		items[i], fresh[n], places[index] = item{width & -uint32(repeats), place - was, width}, index, place
+		n, place = n+1-repeats, place+width
+	}
+	f.entries.Reset(entries.Leaf)
+	f.entries.GatherValues(entries, fresh[:n])
+	return f.entries.Data
+}
+
+// repeatStrings is repeatFixed for strings. A new one may still begin like an earlier one.
+func (f *Frame) repeatStrings(indexes []int32, entries *columnar.Column, items []item) []byte {
+	texts, n, places, offsets := mem.Resize(&f.texts, len(indexes)), 0, f.places, entries.Offsets
+	place, start := f.place, uint32(0)
+	for i, index := range indexes {
+		was, size := places[index], uint32(lengthBytes+offsets[index+1]-offsets[index])
+		isNew := mem.Bit(was == 0)
+		items[i], texts[n], places[index] = item{size, place - was, size}, text{start, place, uint32(i)}, place
+		n, place, start = n+isNew, place+size, start+size&-uint32(isNew)
+	}
+	plain, data := mem.Resize(&f.plain, int(start)+slack), entries.Data[:cap(entries.Data)]
+	for _, t := range texts[:n] {
+		from, to := offsets[indexes[t.item]], offsets[indexes[t.item]+1]
+		binary.LittleEndian.PutUint32(plain[t.start:], uint32(to-from))
+		mem.CopyValue(plain[t.start+lengthBytes:], data[from:], to-from)
+	}
+	return f.matchTexts(plain[:start], texts[:n], items)
+}
+
+// A text is a plain string that begins at start in some bytes and at place in its page. item is the number of its item.
+type text struct{ start, place, item uint32 }
+
+// matchTexts fills in the items of some texts, and returns their literals. plain has slack.
+func (f *Frame) matchTexts(plain []byte, texts []text, items []item) []byte {
+	literals := mem.Resize(&f.literals, len(plain)+slack)
+	return literals[:match(&f.matcher, literals, plain[:len(plain)+slack], texts, items, f.first)]
+}
+
+const (
+	slotBits  = 14
+	headBytes = 32
+)
+
+// A matcher looks once for each string, and not for each byte: for the last one of the same length and first 8 bytes.
+// It keeps their heads itself, so a page of repeats never has to be spelled out.
+type matcher struct {
+	heads  [1 << slotBits][headBytes]byte
+	places [1 << slotBits]uint32
+}
+
+// matchInGo is matchTexts for a page that began at the place first. It returns the number of literals.
+func matchInGo(m *matcher, literals, plain []byte, texts []text, items []item, first uint32) (n int) {
+	for _, t := range texts {
+		head := [headBytes]byte(plain[t.start:])
+		length := binary.LittleEndian.Uint32(head[:])
+		beginning := binary.LittleEndian.Uint64(head[lengthBytes:]) & (1<<(8*min(length, 8)) - 1)
+		slot := (beginning + uint64(length)*0x1e3779b1) * 0x9e3779b97f4a7c15 >> (64 - slotBits)
+		same, size, was := uint32(0), lengthBytes+length, m.places[slot]
+		for ; same < headBytes; same += 8 {
+			if x := binary.LittleEndian.Uint64(head[same:]) ^ binary.LittleEndian.Uint64(m.heads[slot][same:]); x != 0 {
+				same += uint32(bits.TrailingZeros64(x) / 8)
+				break
+			}
+		}
+		// A match includes the length, so it ends within the earlier string too.
+		if same = min(same, size); was < first || same < lengthBytes {
+			same = 0
+		}
+		m.heads[slot], m.places[slot], items[t.item] = head, t.place, item{same, t.place - was, size}
+		mem.CopyValue(literals[n:], plain[t.start+same:], int(size-same))
+		n += int(size - same)
+	}
+	return n
+}
