@@ -54,10 +54,15 @@ func (x *indexer) add(values, scratch *columnar.Column) (ok bool) {
 func (x *indexer) width() int { return bits.Len(uint(max(x.Len(), 2) - 1)) }
 
 // pays reports whether the values since a mark take less room as entries and indexes than at so many bytes each.
-func (x *indexer) pays(since mark, plain float64) bool {
-	indexes, width := x.Indexes[since.indexes:], x.width()
-	entries := float64((x.Len() - since.entries) * price(x.Entries().Leaf))
-	room := plain*float64(len(indexes)) - entries
+// If repeats are to be matches instead, they must also save enough to be worth finding.
+func (x *indexer) pays(since mark, plain float64, asMatches bool) bool {
+	const worthFinding = 0.9
+	indexes, width, fresh := x.Indexes[since.indexes:], x.width(), x.Len()-since.entries
+	all, entries := plain*float64(len(indexes)), float64(fresh*price(x.Entries().Leaf))
+	if asMatches && float64((len(indexes)-fresh)*(width+matchBits)/8)+entries < worthFinding*all {
+		return true
+	}
+	room := all - entries
 	return float64(len(indexes)*width/8) < room || float64(runs(indexes)*(1+(width+7)/8)) < room
 }
 

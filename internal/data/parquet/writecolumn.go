@@ -10,7 +10,6 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/columnar/codec"
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/columnar/safethrift"
 	"lockstep/internal/data/parquet/internal/delta"
@@ -33,25 +32,29 @@ const (
 // with a dictionary, and goes on without once that stops paying. Integers are
 // then delta-coded where that is smaller.
 //
-// Strings keep their dictionary, or never have one: see WriteOptions.Unique. fastparquet makes NULLs of a column's strings if
+// Strings keep their dictionary, or never have one: see WriteOptions.Unique and Repeated. fastparquet makes NULLs of a column's strings if
 // some of its pages have one and others not, even in different files, and the writers of an output's files do not hear from each other.
 type columnWriter struct {
+	compressor
 	leaf      *columnar.Leaf
-	codec     format.CompressionCodec
 	basic     bool
 	mayIndex  bool // a chunk may have a dictionary
 	mustIndex bool // and every page with values must use it
 	pageBytes int
 	scratch   *pageScratch
 	resting   int // chunks that will not try a dictionary
+	// everRepeats is the verdict on repeats that each chunk starts with.
+	everRepeats verdict
 
 	// The open chunk.
 	pages       [][]byte // in buffers from mem.Get; the dictionary's is put first at the end
 	locations   []format.PageLocation
 	indexer     indexer
-	indexing    bool // new values go into the dictionary
-	indexed     bool // a finished page refers to the dictionary
-	deltas      bool // a finished page is delta-coded
+	indexing    bool    // new values go into the dictionary
+	indexed     bool    // a finished page refers to the dictionary
+	deltas      bool    // a finished page is delta-coded
+	repeats     verdict // its pages are plain, with a match for each repeat: see repeats.go
+	searches    verdict // NeedsSearch for its entries
 	bounds      bounds
 	totals      chunkTotals
 	rowsInPages int
@@ -66,8 +69,8 @@ type chunkTotals struct{ slots, nulls, valueBytes, compressed, expanded int64 }
 
 // pageScratch is shared by a RowGroupWriter's columns.
 type pageScratch struct {
-	present, flat        columnar.Column
-	body, packed, header []byte
+	present, flat                  columnar.Column
+	body, packed, searched, header []byte
 }
 
 func (c *columnWriter) startChunk() {
@@ -76,6 +79,7 @@ func (c *columnWriter) startChunk() {
 	}
 	c.pages, c.locations, c.totals, c.rowsInPages, c.bounds = nil, nil, chunkTotals{}, 0, bounds{}
 	c.indexing, c.indexed, c.deltas = c.mustIndex || c.mayIndex && c.resting == 0, false, false
+	c.repeats, c.searches = c.everRepeats, undecided
 	c.indexer.startChunk(c.leaf)
 }
 
@@ -109,6 +113,10 @@ func (c *columnWriter) write(src *columnar.Column, from, to int) {
 		first, last := src.SlotRange(from, end)
 		values := src.Present(first, last, &c.scratch.present)
 		if c.indexing && !c.indexer.add(&values, &c.scratch.flat) {
+			if len(c.indexer.Indexes) > 0 && c.repeatsPay() {
+				c.writePage() // That makes room.
+				continue
+			}
 			c.dropDictionary()
 		}
 		if !c.indexing {
@@ -121,11 +129,20 @@ func (c *columnWriter) write(src *columnar.Column, from, to int) {
 		if c.indexing && len(c.indexer.Indexes)-c.indexer.trial.indexes >= trialValues {
 			c.endTrial()
 		}
-		// Indexes are small, so a page of them stands for more.
-		if c.size >= c.pageBytes && (!c.indexing || 8*c.slots >= c.pageBytes || c.size >= 8*c.pageBytes) {
+		if c.pageIsFull() {
 			c.endPage(true)
 		}
 	}
+}
+
+func (c *columnWriter) pageIsFull() bool {
+	switch {
+	case c.size < c.pageBytes || !c.indexing:
+		return c.size >= c.pageBytes
+	case c.repeatsPay():
+		return c.size >= repeatPages*c.pageBytes
+	}
+	return 8*c.slots >= c.pageBytes || c.size >= 8*c.pageBytes // Indexes are small, so a page of them stands for more.
 }
 
 // endTrial drops the dictionary if the latest values were better without.
@@ -140,7 +157,7 @@ func (c *columnWriter) endTrial() {
 
 func (c *columnWriter) dictionaryPays(since mark) bool {
 	x, plain := &c.indexer, float64(price(c.leaf))
-	if c.mustIndex && x.Len() > 0 {
+	if c.mustIndex && x.Len() > 0 || c.everRepeats == yes {
 		return true
 	}
 	sample := x.Indexes[max(since.indexes, len(x.Indexes)-deltaSample):]
@@ -150,7 +167,7 @@ func (c *columnWriter) dictionaryPays(since mark) bool {
 		values.GatherValues(x.Entries(), sample)
 		plain = min(plain, c.deltaBytes(values.Data))
 	}
-	return x.pays(since, plain)
+	return x.pays(since, plain, c.repeatsPay())
 }
 
 func (c *columnWriter) mayUseDeltas() bool {
@@ -215,7 +232,7 @@ func (c *columnWriter) dropDictionary() {
 	if len(x.Indexes) > 0 && c.dictionaryPays(x.page) {
 		c.writePage()
 	}
-	c.addPlain(&columnar.Column{Leaf: c.leaf, Dictionary: &columnar.Dictionary{Entries: *x.Entries()}, Indexes: x.Indexes})
+	c.spellOut()
 	x.Truncate(x.page.entries)
 	x.startPage()
 	c.indexing = false
@@ -225,6 +242,12 @@ func (c *columnWriter) dropDictionary() {
 	if c.basic {
 		c.resting = dictionaryRest
 	}
+}
+
+// spellOut adds the values that the open page has indexed as plain ones.
+func (c *columnWriter) spellOut() {
+	x := &c.indexer
+	c.addPlain(&columnar.Column{Leaf: c.leaf, Dictionary: &columnar.Dictionary{Entries: *x.Entries()}, Indexes: x.Indexes})
 }
 
 // endPage ends the open page. If more are to follow, a dictionary may stay for their sake.
@@ -243,7 +266,7 @@ func (c *columnWriter) appendValues(body []byte) ([]byte, format.Encoding) {
 	// Deltas must save this much to be worth decoding.
 	const worthwhile = 0.96
 	switch width := c.leaf.Width; {
-	case c.indexing:
+	case c.indexing && c.repeats != yes:
 		c.indexed = true
 		return rle.Append(append(body, byte(c.indexer.width())), c.indexer.Indexes, c.indexer.width()), format.RLEDictionary
 	case c.leaf.Physical == format.Boolean:
@@ -263,11 +286,9 @@ func (c *columnWriter) appendValues(body []byte) ([]byte, format.Encoding) {
 }
 
 func (c *columnWriter) writePage() {
-	body := c.appendLevels(c.scratch.body[:0], c.rep, c.leaf.MaxRep)
-	body, encoding := c.appendValues(c.appendLevels(body, c.def, c.leaf.MaxDef))
 	at := c.totals.compressed
-	c.scratch.packed = codec.Compress(c.codec, c.scratch.packed[:0], body)
-	page := c.finishPage(len(body), format.PageHeader{Type: format.DataPage, DataPageHeader: thrift.New(format.DataPageHeader{
+	size, encoding := c.compressPage()
+	page := c.finishPage(size, format.PageHeader{Type: format.DataPage, DataPageHeader: thrift.New(format.DataPageHeader{
 		NumValues: int32(c.slots), Encoding: encoding, DefinitionLevelEncoding: format.RLE, RepetitionLevelEncoding: format.RLE,
 		Statistics: format.Statistics{NullCount: int64(len(c.def) - mem.Count(c.def, c.leaf.MaxDef))},
 	})})
@@ -275,8 +296,28 @@ func (c *columnWriter) writePage() {
 	c.locations = append(c.locations, format.PageLocation{Offset: at, CompressedPageSize: int32(len(page)), FirstRowIndex: int64(c.rowsInPages)})
 	c.totals.slots, c.rowsInPages = c.totals.slots+int64(c.slots), c.rowsInPages+c.rows
 	c.rows, c.slots, c.size = 0, 0, 0
-	c.scratch.body, c.rep, c.def, c.plain = body, c.rep[:0], c.def[:0], c.plain[:0]
+	c.rep, c.def, c.plain = c.rep[:0], c.def[:0], c.plain[:0]
+	if c.indexing && c.repeats == yes {
+		c.indexer.startChunk(c.leaf)
+	}
 	c.indexer.startPage()
+}
+
+// compressPage compresses the open page into the scratch, and returns its size before that.
+func (c *columnWriter) compressPage() (size int, encoding format.Encoding) {
+	s := c.scratch
+	s.body = c.appendLevels(c.appendLevels(s.body[:0], c.rep, c.leaf.MaxRep), c.def, c.leaf.MaxDef)
+	levels := len(s.body)
+	if c.repeatsPay() {
+		c.repeats = yes
+		if size, ok := c.compressRepeats(s.body); ok {
+			return size, format.Plain
+		}
+		c.spellOut()
+	}
+	s.body, encoding = c.appendValues(s.body)
+	c.compressData(s, c.leaf, s.body, levels, encoding)
+	return len(s.body), encoding
 }
 
 // appendLevels encodes the open page's levels. Those after the last of levels equal limit.
@@ -314,7 +355,7 @@ func (c *columnWriter) endChunk() {
 	}
 	if c.resting > 0 {
 		c.resting--
-	} else if !c.indexed && c.totals.slots < shortChunk && c.totals.slots-c.totals.nulls >= tellingValues {
+	} else if !c.indexed && c.repeats != yes && c.totals.slots < shortChunk && c.totals.slots-c.totals.nulls >= tellingValues {
 		c.resting = dictionaryRest
 	}
 	if c.indexed && c.codec == format.Uncompressed && c.indexer.Entries().Slots() == 0 {
@@ -344,14 +385,18 @@ func (c *columnWriter) makeNullsPlain() {
 	}
 }
 
+// plainBytes returns a function that gives the size of some flat values in the plain encoding.
+func plainBytes(values *columnar.Column) func(first, end int) int {
+	return func(first, end int) int {
+		return len(values.SlotData(first, end)) + 4*(end-first)*mem.Bit(values.Leaf.Width == 0)
+	}
+}
+
 func (c *columnWriter) dictionaryPage() []byte {
 	entries, s := c.indexer.Entries(), c.scratch
-	bytesOf := func(first, end int) int {
-		return len(entries.SlotData(first, end)) + 4*(end-first)*mem.Bit(c.leaf.Width == 0)
-	}
-	n := entries.Slots()
+	n, bytesOf := entries.Slots(), plainBytes(entries)
 	size := bytesOf(0, n)
-	s.packed = codec.CompressPieces(c.codec, s.packed[:0], size, func(yield func([]byte) bool) {
+	c.compressEntries(s, entries, size, func(yield func([]byte) bool) {
 		for from := 0; from < n; {
 			to, _ := fit(bytesOf, from, n, 2*largestPage)
 			piece := entries.Present(from, to, nil)

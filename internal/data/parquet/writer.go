@@ -44,6 +44,9 @@ type WriteOptions struct {
 	// Unique names the fields whose values are not expected to repeat. They get no dictionary, so nothing hashes them. All
 	// writers of a table must name the same, since every page of any other strings uses one: see columnWriter.
 	Unique map[string]bool
+	// Repeated names the fields of strings of which a row group has many, each a few times. With Zstandard they get no dictionary
+	// either, and their repeats are matches. All writers of a table must name the same. For numbers, each writer sees that itself.
+	Repeated map[string]bool
 	// Metadata goes into the footer.
 	Metadata map[string]string
 	// FooterChecksum gives the footer a checksum, as a job's output needs: see checksum.go.
@@ -90,6 +93,7 @@ type Writer struct {
 	bare           bool
 	footerChecksum bool
 	unique         map[string]bool
+	repeated       map[string]bool
 	first          *RowGroupWriter
 
 	mu           sync.Mutex
@@ -111,7 +115,7 @@ func newWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error)
 	if len(s.Leaves) == 0 {
 		return nil, errors.New("a Parquet file needs a column")
 	}
-	return &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, footerChecksum: o.FooterChecksum, unique: o.Unique, out: w}, nil
+	return &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, footerChecksum: o.FooterChecksum, unique: o.Unique, repeated: o.Repeated, out: w}, nil
 }
 
 // NewWriter begins a file.
@@ -153,14 +157,20 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 		limits.Entries, limits.Dense = room/crampedEntry, true
 	}
 	for i := range gw.columns {
-		gw.columns[i] = columnWriter{leaf: &w.schema.Leaves[i], codec: w.codec, basic: w.basic, pageBytes: pageBytes, scratch: &gw.scratch}
-		gw.columns[i].mayIndex = !w.plain && w.schema.Leaves[i].Physical != format.Boolean && !w.unique[w.schema.Leaves[i].Path[0]]
-		gw.columns[i].indexer.Limits = limits
-		if gw.columns[i].mayIndex && !w.basic && !w.bare && w.schema.Leaves[i].Kind == columnar.String {
-			// The row group ends once such a dictionary has taken its room.
-			gw.columns[i].mustIndex, gw.columns[i].indexer.Limits.Soft = true, true
+		c, leaf := &gw.columns[i], &w.schema.Leaves[i]
+		*c = columnWriter{compressor: compressor{codec: w.codec}, leaf: leaf, basic: w.basic, pageBytes: pageBytes, scratch: &gw.scratch, everRepeats: no}
+		c.mayIndex, c.indexer.Limits = !w.plain && leaf.Physical != format.Boolean && !w.unique[leaf.Path[0]], limits
+		switch mayMatch := w.codec == format.Zstd && mayRepeat(leaf); {
+		case !c.mayIndex || w.basic || w.bare:
+		case leaf.Kind != columnar.String && mayMatch:
+			c.everRepeats = undecided
+		case leaf.Kind != columnar.String:
+		case mayMatch && w.repeated[leaf.Path[0]]:
+			c.everRepeats = yes
+		default: // The row group ends once such a dictionary has taken its room.
+			c.mustIndex, c.indexer.Limits.Soft = true, true
 		}
-		gw.columns[i].startChunk()
+		c.startChunk()
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -41,8 +41,8 @@ type Table struct {
 	Bytes float64
 	// SortedBy names a column by which Peek found the rows in order, if any.
 	SortedBy string
-	// Unique has the fields of strings that Peek found not to repeat.
-	Unique []int
+	// Unique has the fields of strings that Peek found not to repeat, and Prose those of them that parquet.NeedsSearch.
+	Unique, Prose []int
 	// Sketched says that Sketch has made up most of its Files.
 	Sketched bool
 

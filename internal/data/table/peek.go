@@ -50,7 +50,7 @@ func (t *Table) Peek(ctx context.Context) error {
 	}
 	t.Bytes, t.SortedBy = max(t.Bytes, float64(slices.Min(sizes))*float64(t.Rows)), cmp.Or(columns...)
 	t.Unique = slices.DeleteFunc(slices.Clone(unique[0]), func(field int) bool { return !slices.Contains(unique[len(unique)-1], field) })
-	t.Unique = t.stillUnique(ctx, chosen, views, t.Unique)
+	t.Unique, t.Prose = t.stillUnique(ctx, chosen, views, t.Unique)
 	// The first rows may all be of one day, and then only the footers show an order by day.
 	for i, field := range t.Schema.Fields {
 		if t.SortedBy == "" && t.Clustered(i) {
@@ -107,10 +107,10 @@ func (t *Table) uniqueStrings(b *columnar.Batch) (fields []int) {
 
 // stillUnique returns those of some fields of strings that seldom repeat in about as many rows of some files as share a dictionary.
 // Most writers give theirs up early, so no footer shows that a table lists the same 30,000 names for each day.
-func (t *Table) stillUnique(ctx context.Context, files []DataFile, views []*parquet.View, fields []int) (unique []int) {
+func (t *Table) stillUnique(ctx context.Context, files []DataFile, views []*parquet.View, fields []int) (unique, prose []int) {
 	const mostRows, fieldBytes, mostFields, valuesForEachRepeat = 1 << 17, 4 << 20, 4, 10
 	if len(fields) == 0 {
-		return nil
+		return nil, nil
 	}
 	schema, room := t.Schema.Select(fields...), fieldBytes*min(len(fields), mostFields)
 	b, all := columnar.NewBatch(schema), columnar.NewBatch(schema)
@@ -127,10 +127,12 @@ func (t *Table) stillUnique(ctx context.Context, files []DataFile, views []*parq
 	}
 	for i, field := range fields {
 		if values, repeats := countRepeats(&all.Columns[i]); repeats <= values.Slots()/valuesForEachRepeat {
-			unique = append(unique, field)
+			if unique = append(unique, field); parquet.NeedsSearch(&values) {
+				prose = append(prose, field)
+			}
 		}
 	}
-	return unique
+	return unique, prose
 }
 
 // countRepeats returns a column's values, and how many of them equal an earlier one.

@@ -144,9 +144,10 @@ type Write struct {
 	// Regroup lets a lookup put the rows with one partner together, which takes fewer bytes. It excludes Ordered.
 	Regroup bool `json:",omitempty"`
 	Codec   parquet.Codec
-	// Plain and Metadata are as in parquet.WriteOptions. Unique has the fields whose strings are written plain, in every file.
+	// Plain and Metadata are as in parquet.WriteOptions. So are Unique and Repeated, which name fields by their numbers.
 	Plain    bool              `json:",omitempty"`
 	Unique   []int             `json:",omitempty"`
+	Repeated []int             `json:",omitempty"`
 	Metadata map[string]string `json:",omitempty"`
 	// Unrounded has the leaves in which a NULL fails the job.
 	Unrounded []Unrounded `json:",omitempty"`

@@ -100,8 +100,9 @@ type setting struct {
 type output struct {
 	Schema             []byte
 	Codec, CodecReason string
-	// Unique, Metadata and Unrounded are as in a plan.Write.
+	// Unique, Repeated, Metadata and Unrounded are as in a plan.Write.
 	Unique    []int
+	Repeated  []int
 	Metadata  map[string]string
 	Unrounded []plan.Unrounded `json:",omitempty"`
 	// Written is the rows of the steps that are done.

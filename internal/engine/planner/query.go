@@ -100,6 +100,6 @@ func (p *step) sink(kind PlanKind, pairs bool) plan.Sink {
 	out := &p.job.Output
 	return plan.Sink{Write: &plan.Write{
 		PartitionBy: p.job.PartitionBy, MaySort: p.divides() && !p.spec.Sorted, Ordered: p.isOrdered(kind), Regroup: pairs && !p.keepsOrder(kind),
-		Codec: parquet.Codec(out.Codec), Plain: p.job.PlainEncoding, Unique: out.Unique, Metadata: out.Metadata, Unrounded: out.Unrounded, Into: p.job.Into,
+		Codec: parquet.Codec(out.Codec), Plain: p.job.PlainEncoding, Unique: out.Unique, Repeated: out.Repeated, Metadata: out.Metadata, Unrounded: out.Unrounded, Into: p.job.Into,
 	}}
 }

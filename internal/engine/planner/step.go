@@ -205,7 +205,7 @@ func (p *step) begin(expected *cardinality.Estimate) {
 		p.guessPilot()
 	}
 	if p.choose(); p.writesOutput() && p.job.Output.Written == 0 {
-		p.job.Output.Unique = p.uniqueFields(e)
+		p.job.Output.Unique, p.job.Output.Repeated = p.plainStrings(e)
 	}
 }
 

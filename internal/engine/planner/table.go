@@ -25,9 +25,10 @@ type Table struct {
 	SmallFiles      int // of the Catalog
 	// Clustered has, for the fields that were asked about, whether row groups hold different ranges of them.
 	Clustered map[int]bool
-	// SortedBy and Unique are as in a table.Table.
+	// SortedBy, Unique and Prose are as in a table.Table.
 	SortedBy string
 	Unique   []int
+	Prose    []int `json:",omitempty"`
 
 	// These last only until the next plan is made.
 	name    string
@@ -102,7 +103,7 @@ func (t *Table) peek(ctx context.Context) error {
 		return nil
 	}
 	err := t.in.Peek(ctx)
-	if t.peeked, t.RowBytes, t.Unique = true, t.in.Bytes/float64(max(t.Rows, 1)), t.in.Unique; !t.Spooled {
+	if t.peeked, t.RowBytes, t.Unique, t.Prose = true, t.in.Bytes/float64(max(t.Rows, 1)), t.in.Unique, t.in.Prose; !t.Spooled {
 		t.SortedBy = t.in.SortedBy
 	}
 	return err

@@ -61,9 +61,12 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 	if !w.Ordered {
 		o.Position = -1
 	}
-	unique := map[string]bool{}
-	for _, field := range w.Unique {
-		unique[into.name(field)] = true
+	named := func(fields []int) map[string]bool {
+		names := map[string]bool{}
+		for _, field := range fields {
+			names[into.name(field)] = true
+		}
+		return names
 	}
 	metadata := w.Metadata
 	if w.Into == "" { // A table's log has the types of its partitions.
@@ -72,7 +75,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
 		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort, Sorted: w.Ordered && !w.MaySort,
 		// Some readers of a table know only the encodings that its own writers use.
-		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: unique, GroupBytes: o.GroupBytes, Metadata: metadata, FooterChecksum: true},
+		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: named(w.Unique), Repeated: named(w.Repeated), GroupBytes: o.GroupBytes, Metadata: metadata, FooterChecksum: true},
 	})}
 	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Counting(&s.taken)}
 	if w.Ordered && len(w.PartitionBy) == 0 && len(w.Unrounded) == 0 {
