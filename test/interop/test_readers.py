@@ -74,21 +74,3 @@ def test_fastparquet_reads_the_times_and_lists_of_a_table_that_is_not_from_panda
     got = fastparquet.ParquetFile(files).to_pandas().sort_values("k", ignore_index=True)
     assert (got["day"] == "2024-02-29").all() and got["at"].equals(right["at"].to_pandas())
     assert got["words"].tolist() == words
-
-
-@pytest.mark.parametrize("how", ["inner", "left"])
-def test_every_reader_reads_zstandard_pages_of_repeated_partners(lockstep, table, how):
-    dice, n, m = np.random.default_rng(0), 900_000, 500_000
-    names = pd.Series(dice.integers(0, 1 << 60, m)).map("lab/{:x}".format)
-    right = pd.DataFrame({"k": dice.permutation(m), "id": dice.integers(0, 1 << 62, m), "score": dice.random(m, np.float32), "name": names.mask(np.arange(m) % 11 == 0)})
-    busy = dice.random(n) < 0.4
-    left = pd.DataFrame({"k": np.where(busy, dice.integers(0, 3000, n), dice.integers(0, m + m // 10, n)), "row": np.arange(n)})
-    left["call"] = pd.Series(dice.permutation(n)).map("missense_variant:{:07}".format)
-    left.to_parquet(table / "left.parquet")
-    right.to_parquet(table / "right.parquet")
-    files = lockstep.join(table / "left.parquet", table / "right.parquet", how=how, flags=["--codec", "zstd", "--plan", "lookup"])
-    group = pq.read_metadata(files[0]).row_group(0)
-    assert not any(group.column(i).has_dictionary_page for i in range(group.num_columns))
-    want = left.merge(right.astype({"id": "Int64"}), how=how).sort_values("row", ignore_index=True)
-    for got in read_back(files).to_pandas(types_mapper={pa.int64(): pd.Int64Dtype()}.get), fastparquet.ParquetFile(files).to_pandas():
-        pd.testing.assert_frame_equal(got.sort_values("row", ignore_index=True), want, check_dtype=False)

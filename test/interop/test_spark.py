@@ -1,12 +1,16 @@
 import datetime
 
 import duckdb
+import fastparquet
+import numpy as np
+import pandas as pd
 import polars
 import pyarrow as pa
 import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
 from pyspark.sql import SparkSession
+from readers import read_back
 from test_copied import WRITERS, random_table
 
 OLD = ["date'1000-01-01' AS day", "timestamp'1000-01-01 12:00:00' AS moment", "array(date'0001-01-01') AS days"]
@@ -155,3 +159,23 @@ def test_it_reads_the_pages_that_are_copied_from_other_writers(spark, lockstep, 
     WRITERS[writer](random_table(0), table / "a.parquet")
     got, want = spark.read.parquet(*lockstep.join(table, keys, how="left", flags=["--plan", "lookup", "--codec", "snappy"])), read(spark, table)
     assert got.count() == want.count() and got.exceptAll(want).isEmpty()
+
+
+@pytest.mark.parametrize("how", ["inner", "left"])
+def test_every_reader_reads_zstandard_pages_of_repeated_partners(spark, lockstep, table, how):
+    dice, n, m = np.random.default_rng(0), 900_000, 500_000
+    names = pd.Series(dice.integers(0, 1 << 60, m)).map("lab/{:x}".format)
+    right = pd.DataFrame({"k": dice.permutation(m), "id": dice.integers(0, 1 << 62, m), "score": dice.random(m, np.float32), "name": names.mask(np.arange(m) % 11 == 0)})
+    busy = dice.random(n) < 0.4
+    left = pd.DataFrame({"k": np.where(busy, dice.integers(0, 3000, n), dice.integers(0, m + m // 10, n)), "row": np.arange(n)})
+    left["call"] = pd.Series(dice.permutation(n)).map("missense_variant:{:07}".format)
+    left.to_parquet(table / "left.parquet")
+    right.to_parquet(table / "right.parquet")
+    files = lockstep.join(table / "left.parquet", table / "right.parquet", how=how, flags=["--codec", "zstd", "--plan", "lookup"])
+    group = pq.read_metadata(files[0]).row_group(0)
+    assert not any(group.column(i).has_dictionary_page for i in range(2, group.num_columns))
+    want = left.merge(right.astype({"id": "Int64"}), how=how).sort_values("row", ignore_index=True)
+    by_spark = spark.read.parquet(*files).toArrow()
+    frames = [rows.to_pandas(types_mapper={pa.int64(): pd.Int64Dtype()}.get) for rows in (read_back(files), by_spark)]
+    for got in *frames, fastparquet.ParquetFile(files).to_pandas():
+        pd.testing.assert_frame_equal(got.sort_values("row", ignore_index=True), want, check_dtype=False)

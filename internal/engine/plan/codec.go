@@ -7,9 +7,9 @@ import (
 	"lockstep/internal/data/parquet"
 )
 
-// Of each byte that Snappy would write, Zstandard writes zstdShare, and takes a core zstdSeconds longer.
-// On other tables it saves more, at about the same price for each byte saved. See journal/output-codec.md.
-const zstdShare, zstdSeconds = 0.86, 4.5e-9
+// Of each byte that Snappy would write, Zstandard writes zstdShare, and takes a core zstdSeconds longer. Prose takes
+// several times that, since it must be searched, but then more is saved. See journal/zstd-from-known-matches.md.
+const zstdShare, zstdSeconds = 0.82, 1e-9
 
 // Written returns the bytes of an output that has so many with Snappy, and the CPU seconds that the codec takes beyond Snappy's.
 // What an uncompressed output would have is not known, so it counts as Snappy's.

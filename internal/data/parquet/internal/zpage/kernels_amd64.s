@@ -170,6 +170,8 @@ TEXT ·matchAVX2(SB), NOSPLIT, $0-120
 	MOVQ  texts_len+64(FP), R10
 	MOVQ  items_base+80(FP), R11
 	MOVQ  $0x9e3779b97f4a7c15, R12
+	VPXOR Y2, Y2, Y2                // lastHead
+	XORL  R14, R14                  // lastPlace
 	TESTQ R10, R10
 	JZ    done
 
@@ -202,6 +204,23 @@ loop:
 	TZCNTL    CX, CX
 	CMPL      DX, CX
 	CMOVLCS   DX, CX
+	XORL      AX, AX
+	CMPL      BX, first+104(FP)
+	CMOVLCS   AX, CX
+
+	// AX = near
+	VPCMPEQB  Y2, Y0, Y1
+	VMOVDQA   Y0, Y2
+	VPMOVMSKB Y1, AX
+	NOTL      AX
+	TZCNTL    AX, AX
+	CMPL      DX, AX
+	CMOVLCS   DX, AX
+	LEAL      const_nearBonus(AX), R15
+	CMPL      R15, CX
+	CMOVLCC   AX, CX
+	CMOVLCC   R14, BX
+	MOVL      R13, R14
 	XORL      AX, AX
 	CMPL      CX, $const_lengthBytes
 	CMOVLCS   AX, CX

@@ -153,9 +153,11 @@ func (f *Frame) matchTexts(plain []byte, texts []text, items []item) []byte {
 const (
 	slotBits  = 14
 	headBytes = 32
+	// A match with the string just before is worth so many bytes more than another, since its offset is short.
+	nearBonus = 2
 )
 
-// A matcher looks once for each string, and not for each byte: for the last one of the same length and first 8 bytes.
+// A matcher looks twice for each string, and not for each byte: at the one before, and at the last of the same length and first 8 bytes.
 // It keeps their heads itself, so a page of repeats never has to be spelled out.
 type matcher struct {
 	heads  [1 << slotBits][headBytes]byte
@@ -164,25 +166,35 @@ type matcher struct {
 
 // matchInGo is matchTexts for a page that began at the place first. It returns the number of literals.
 func matchInGo(m *matcher, literals, plain []byte, texts []text, items []item, first uint32) (n int) {
+	var lastHead [headBytes]byte
+	var lastPlace uint32
 	for _, t := range texts {
 		head := [headBytes]byte(plain[t.start:])
 		length := binary.LittleEndian.Uint32(head[:])
 		beginning := binary.LittleEndian.Uint64(head[lengthBytes:]) & (1<<(8*min(length, 8)) - 1)
 		slot := (beginning + uint64(length)*0x1e3779b1) * 0x9e3779b97f4a7c15 >> (64 - slotBits)
-		same, size, was := uint32(0), lengthBytes+length, m.places[slot]
-		for ; same < headBytes; same += 8 {
-			if x := binary.LittleEndian.Uint64(head[same:]) ^ binary.LittleEndian.Uint64(m.heads[slot][same:]); x != 0 {
-				same += uint32(bits.TrailingZeros64(x) / 8)
-				break
-			}
-		}
 		// A match includes the length, so it ends within the earlier string too.
-		if same = min(same, size); was < first || same < lengthBytes {
+		size, was := lengthBytes+length, m.places[slot]
+		same := min(sameBytes(&head, &m.heads[slot]), size) & -uint32(mem.Bit(was >= first))
+		if near := min(sameBytes(&head, &lastHead), size); near+nearBonus >= same {
+			same, was = near, lastPlace
+		}
+		if was < first || same < lengthBytes {
 			same = 0
 		}
-		m.heads[slot], m.places[slot], items[t.item] = head, t.place, item{same, t.place - was, size}
+		m.heads[slot], m.places[slot], lastHead, lastPlace = head, t.place, head, t.place
+		items[t.item] = item{same, t.place - was, size}
 		mem.CopyValue(literals[n:], plain[t.start+same:], int(size-same))
 		n += int(size - same)
 	}
 	return n
+}
+
+func sameBytes(a, b *[headBytes]byte) uint32 {
+	for i := 0; i < headBytes; i += 8 {
+		if x := binary.LittleEndian.Uint64(a[i:]) ^ binary.LittleEndian.Uint64(b[i:]); x != 0 {
+			return uint32(i + bits.TrailingZeros64(x)/8)
+		}
+	}
+	return headBytes
 }
