@@ -152,6 +152,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [partner-dictionaries](partner-dictionaries.md): a partner is copied and hashed once for a row group, and the plan says which strings are plain.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
 - [output-codec](output-codec.md): Zstandard pays only where the link is clearly the limit, and none of its options makes it much cheaper.
+- [zstd-from-known-matches](zstd-from-known-matches.md): the output's pages without a search, and partners as matches in place of a dictionary.
 - [copied-chunks](copied-chunks.md): pages that pass through whole are still decoded, to check them, but not encoded again.
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
