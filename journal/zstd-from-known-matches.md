@@ -47,6 +47,7 @@ Other shapes, as MB of the whole output and CPU-seconds:
 
 - **One probe was not enough.** The first version looked only for the same first 8 bytes. That suits `gen`'s strings, but not identifiers such as `lab/3f9c…`, which share a few bytes and are random after that.
   Their length and prefix went out as literals, and diluted the Huffman table: 749 kB where a dictionary took 655. Comparing with the string before cured that, for a dozen more instructions in the kernel. A test on other data than the benchmark's found it.
+  Hashes of one length then still lost to the library by half a byte each, which was the offset of that match. The format has a code for "the same offset again", and we now use it.
 - **A window over 8 MiB would shut out readers.** As far as we know, the Java decoder of Trino and Athena refuses those; we did not run it. So a page of repeats ends at 7 MiB, and the next starts with no history.
 - **Prose must keep its dictionary.** As a plain page it would get either our far matches or the library's near ones, and never both. So the planner tries both coders on its sample of each column.
 - **A block of matches can grow.** A match of 4 bytes at a far offset costs over 4. Blocks stand for 64 KiB at most, so that they stay within the format's 128 whatever comes.

@@ -125,3 +125,29 @@ func TestInAnyOrderTheOutputIsSmallerIfKeysRepeat(t *testing.T) {
 		t.Errorf("the output has %d bytes in any order, and %d in the table's", regrouped, inOrder)
 	}
 }
+
+func TestUnderZstandardPartnersThatSeldomRepeatArePlainInEveryFile(t *testing.T) {
+	const large, small = 60_000, 40_000
+	for name, c := range map[string]struct {
+		partners int
+		codec    string
+		isPlain  bool
+	}{
+		"about half of the rows repeat one": {small, "zstd", true},
+		"nearly all do":                     {1000, "zstd", false},
+		"Snappy has no such matches":        {small, "snappy", false},
+	} {
+		left, right := namedRows(t, large, below(c.partners), "a", unique), namedRows(t, small, unique, "b", unique)
+		files := joinedFiles(t, join.Args{Left: left, Right: right, Plan: join.PlanLookup, Codec: c.codec})
+		for _, f := range files {
+			for _, g := range f.Metadata().RowGroups {
+				if isPlain := g.Columns[2].MetaData.DictionaryPageOffset == 0; isPlain != c.isPlain {
+					t.Errorf("%s: a chunk of the partners' strings is plain: %v", name, isPlain)
+				}
+			}
+		}
+		if len(files) < 2 {
+			t.Errorf("%s: the output has %d files", name, len(files))
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 
 // Of each byte that Snappy would write, Zstandard writes zstdShare, and takes a core zstdSeconds longer. Prose takes
 // several times that, since it must be searched, but then more is saved. See journal/zstd-from-known-matches.md.
-const zstdShare, zstdSeconds = 0.82, 1e-9
+const zstdShare, zstdSeconds = 0.82, 1.5e-9
 
 // Written returns the bytes of an output that has so many with Snappy, and the CPU seconds that the codec takes beyond Snappy's.
 // What an uncompressed output would have is not known, so it counts as Snappy's.

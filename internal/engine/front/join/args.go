@@ -42,8 +42,8 @@ type Args struct {
 	// Plan says how the rows of the two tables meet.
 	Plan planner.PlanKind `json:"plan,omitempty"`
 	// Codec compresses the output: snappy, zstd or none. Empty means CodecAuto.
-	// With zstd the output is 12 to 18% smaller for about a fifth more CPU, so neither it nor snappy is always faster. Name zstd if the
-	// output's size matters most, and snappy for a reader that lacks zstd. No gain was measured for none. See journal/output-codec.md.
+	// With zstd the output is about a fifth smaller, for a little more CPU, or a third more if it has prose. Name zstd if the
+	// output's size matters most, and snappy for a reader that lacks zstd or CPU. No gain was measured for none. See journal/output-codec.md.
 	Codec string `json:"codec,omitempty"`
 	// PlainEncoding keeps dictionaries and delta coding out of the output, for readers
 	// that lack them. The output is larger.

@@ -178,18 +178,19 @@ func TestABlockOfCostlyMatchesStaysWithinTheFormatsLimit(t *testing.T) {
 
 func TestKnownMatchesMakeAPageSmall(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
-	var names, runs []byte
+	var names, hashes, runs []byte
 	const values = 10_000
 	for i := range values {
 		name := fmt.Sprintf("missense_variant:%06d", r.IntN(1_000_000))
 		names = append(binary.LittleEndian.AppendUint32(names, uint32(len(name))), name...)
+		hashes = fmt.Appendf(binary.LittleEndian.AppendUint32(hashes, 16), "%016x", r.Uint64())
 		runs = binary.LittleEndian.AppendUint64(runs, uint64(i/100)*0x9e3779b97f4a7c15)
 	}
 	for name, c := range map[string]struct {
 		plain       []byte
 		width       int
 		bytesAValue float64
-	}{"strings with one beginning": {names, 0, 4}, "runs of numbers": {runs, 8, 0.15}} {
+	}{"strings with one beginning": {names, 0, 4}, "strings of one length": {hashes, 0, 8.4}, "runs of numbers": {runs, 8, 0.15}} {
 		frame := page{nil, c.plain, func(f *Frame) { f.Plain(c.plain, c.width) }}.compress(new(Column))
 		if got := float64(len(frame)) / values; got > c.bytesAValue {
 			t.Errorf("%s take %.2f bytes each, and should take %v", name, got, c.bytesAValue)

@@ -15,8 +15,9 @@ const (
 
 const (
 	leastMatch = 3 // which a match's length is counted from
-	// The offsets below this one name recent offsets, which we do not use.
+	// An offset is written plus offsetBias, since the lower numbers name recent offsets. After some literals, 1 is the latest.
 	offsetBias = 3
+	sameOffset = 1<<32 + 1 - offsetBias
 )
 
 // A lengthCode has the code for a length, then the number of its extra bits from bit 8, and those bits from bit 16.
@@ -67,7 +68,7 @@ func (c *sequenceCoder) append(dst []byte, sequences []sequence) []byte {
 	if len(sequences) == 0 {
 		return append(dst, 0)
 	}
-	sequences = mergeRuns(sequences)
+	sequences = shorten(sequences)
 	all, counts := mem.Resize(&c.coded, len(sequences)), codeCounts{}
 	code(all, sequences, &counts)
 	if n := len(all); n < 128 {
@@ -98,26 +99,28 @@ func (c *sequenceCoder) append(dst []byte, sequences []sequence) []byte {
 	return s.bytes()
 }
 
-// mergeRuns makes one match of a run of equal values, as a sorted table has. It looks only if a sample has some.
-func mergeRuns(sequences []sequence) []sequence {
-	const sampleStep, leastShare = 32, 32
-	continues := func(s, last *sequence) bool { return s.literals|(s.offset^last.offset) == 0 }
-	runs := 0
+// shorten uses what sequences with the offset of the one before allow, if a sample has some. A run of equal values, as a
+// sorted table has, becomes one match. Otherwise the offset needs no bits, which suits strings of one length.
+func shorten(sequences []sequence) []sequence {
+	const sampleStep, leastShare = 32, 16
+	equal := 0
 	for i := 1; i < len(sequences); i += sampleStep {
-		runs += mem.Bit(continues(&sequences[i], &sequences[i-1]))
+		equal += mem.Bit(sequences[i].offset == sequences[i-1].offset)
 	}
-	if runs*sampleStep*leastShare <= len(sequences) {
+	if equal*sampleStep*leastShare <= len(sequences) {
 		return sequences
 	}
-	merged := sequences[:1]
+	n, last := 1, sequences[0].offset
 	for _, s := range sequences[1:] {
-		if last := &merged[len(merged)-1]; continues(&s, last) {
-			last.match += s.match
-		} else {
-			merged = append(merged, s)
+		if s.literals|(s.offset^last) == 0 {
+			sequences[n-1].match += s.match
+			continue
 		}
+		isEqual := -uint32(mem.Bit(s.offset == last))
+		s.offset, last = s.offset&^isEqual|sameOffset&isEqual, s.offset
+		sequences[n], n = s, n+1
 	}
-	return merged
+	return sequences[:n]
 }
 
 // codeInGo fills in the coded form of each sequence, and counts the codes.
