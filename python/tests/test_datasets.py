@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import lockstep
-from lockstep import _storage
+from lockstep import _aws_settings
 
 ROWS = pa.table({"k": range(4), "x": [0.5] * 4, "batch": ["12", "12", "13", None], "lane": pa.array([1, 2, 3, -4], pa.int16())})
 
@@ -242,7 +242,7 @@ def test_the_s3_server_is_the_one_that_go_s_sdk_finds(monkeypatch, tmp_path, con
         monkeypatch.delenv(name)
     for name, value in {"AWS_CONFIG_FILE": str(tmp_path / "config"), **variables}.items():
         monkeypatch.setenv(name, value)
-    assert _storage.endpoint() == server
+    assert _aws_settings.endpoint() == server
 
 
 @pytest.mark.parametrize("config, server", [("", "http://b:2"), (NAMED, "http://a:1"), ("[default]\nregion = here", None)])
@@ -253,7 +253,7 @@ def test_the_credentials_file_can_name_the_s3_server_too(monkeypatch, tmp_path, 
         monkeypatch.delenv(name)
     monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
     monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "credentials"))
-    assert _storage.endpoint() == server
+    assert _aws_settings.endpoint() == server
 
 
 @pytest.mark.parametrize("profile, server", [("", "http://a:1"), ("nested", "http://c:3"), ("amazon", None), ("absent", None)])
@@ -266,7 +266,7 @@ def test_a_profile_can_name_the_s3_server(monkeypatch, tmp_path, profile, server
         monkeypatch.delenv(name, raising=False)
     monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
     monkeypatch.setenv("AWS_PROFILE", profile)
-    assert _storage.endpoint() == server
+    assert _aws_settings.endpoint() == server
 
 
 @pytest.mark.parametrize("given", ["in/*.parquet", pathlib.Path("in/*.parquet"), ["in/*.parquet"], "../[{]a*/i?"])

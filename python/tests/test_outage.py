@@ -12,7 +12,7 @@ from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 
 import lockstep
-from lockstep import _dataset, _delta, _storage, _tables
+from lockstep import _aws_settings, _dataset, _delta, _storage, _tables
 
 
 @pytest.fixture
@@ -67,8 +67,8 @@ def test_an_outage_does_not_say_that_an_output_is_no_table(store, keys):
 
 
 def test_an_outage_that_hides_a_delta_table_does_not_refuse_it(keys, monkeypatch):
-    def during_the_outage(_, real=_tables._is_delta):
-        monkeypatch.setattr(_tables, "_is_delta", real)
+    def during_the_outage(_, real=_tables.is_delta):
+        monkeypatch.setattr(_tables, "is_delta", real)
         return False
 
     write_deltalake("delta", pyarrow.table({"k": [1]}))
@@ -76,7 +76,7 @@ def test_an_outage_that_hides_a_delta_table_does_not_refuse_it(keys, monkeypatch
         lambda: lockstep.join("delta", keys, on="k", out="out", workers=1),
         lambda: lockstep.sql("SELECT * FROM t", tables={"t": "delta"}, out="out", workers=1),
     ):
-        monkeypatch.setattr(_tables, "_is_delta", during_the_outage)
+        monkeypatch.setattr(_tables, "is_delta", during_the_outage)
         with pytest.raises(lockstep.Failed, match="an outage hid"):
             call()
 
@@ -86,7 +86,7 @@ def test_an_outage_that_hides_a_delta_table_does_not_refuse_it(keys, monkeypatch
 def test_a_dataset_is_refused_only_for_an_answer_that_will_last(store, status, verdict, look):
     store.status = status
     filesystem = pyarrow.fs.S3FileSystem(
-        endpoint_override=_storage.endpoint(), retry_strategy=pyarrow.fs.AwsStandardS3RetryStrategy(1)
+        endpoint_override=_aws_settings.endpoint(), retry_strategy=pyarrow.fs.AwsStandardS3RetryStrategy(1)
     )
     with pytest.raises(verdict, match="s3://bucket/0"):
         look(pyarrow.dataset.ParquetFileFormat().make_fragment("bucket/0.parquet", filesystem))
@@ -96,7 +96,7 @@ def test_a_region_that_cannot_be_asked_for_does_not_refuse_a_job(monkeypatch):
     def resolve(bucket):
         raise OSError(f"When resolving region for bucket '{bucket}': AWS Error NETWORK_CONNECTION")
 
-    monkeypatch.setattr(_storage, "endpoint", lambda: None)
+    monkeypatch.setattr(_aws_settings, "endpoint", lambda: None)
     monkeypatch.setattr(pyarrow.fs, "resolve_s3_region", resolve)
     with pytest.raises(lockstep.Failed, match="cannot reach"):
         _storage.read_schemas(["s3://bucket/0.parquet"])

@@ -18,7 +18,7 @@ import pytest
 from lakes import Delta, Iceberg
 
 import lockstep
-from lockstep import _delta_target, _target, _written
+from lockstep import _delta_target, _table_commit, _written
 from lockstep._delta_target import DeltaTarget
 from lockstep._iceberg_target import IcebergTarget
 from lockstep._named import Named
@@ -134,24 +134,24 @@ def test_callers_that_take_the_job_from_each_other_all_return(lake):
 
 
 def test_a_second_caller_with_other_inputs_takes_the_same_fresh_location(lake, at_the_commit, monkeypatch):
-    def after_the_other(*given, see_through=_target._see_through):
-        monkeypatch.setattr(_target, "_see_through", see_through)
+    def after_the_other(*given, see_through=_table_commit._see_through):
+        monkeypatch.setattr(_table_commit, "_see_through", see_through)
         at_the_commit(sys.exit)
         with pytest.raises(SystemExit):
             call(lake, left_where="k = 0")
         return see_through(*given)
 
-    monkeypatch.setattr(_target, "_see_through", after_the_other)
+    monkeypatch.setattr(_table_commit, "_see_through", after_the_other)
     assert call(lake).rows == 100 and held(lake) == ONCE
 
 
 def test_a_caller_knows_that_its_job_was_taken_over(lake, monkeypatch):
-    def exists(url, real=_target._exists):
+    def exists(url, real=_table_commit._exists):
         if url.endswith("/_SUCCESS"):  # No worker starts until one caller waits for the other.
             Path("go").touch()
         return real(url)
 
-    monkeypatch.setattr(_target, "_exists", exists)
+    monkeypatch.setattr(_table_commit, "_exists", exists)
     launcher = "for i in $(seq 1200); do [ -e go ] || sleep 0.1; done;"
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(lambda _: call(lake, launcher=launcher, advertise="127.0.0.1").rows, range(2))) == [100, 100]
@@ -380,7 +380,7 @@ def as_release_08eb69c1(monkeypatch):
     def old_call(lake):
         with monkeypatch.context() as patch:
             key = hashlib.sha256(b"night").hexdigest()[:32]
-            patch.setattr(_target, "_prefix", lambda target, _: f"{target.root}/lockstep-{key}-")
+            patch.setattr(_table_commit, "_prefix", lambda target, _: f"{target.root}/lockstep-{key}-")
             patch.setattr(_delta_target, "NEVER_EXPIRES", int(time.time() - 3600) * 1000)
             return call(lake)
 

@@ -54,11 +54,11 @@ func randomSettings(t *testing.T, dice *rand.Rand, stem string) map[string]strin
 
 const findServers = `
 import json, os, sys
-from lockstep import _storage
+from lockstep import _aws_settings
 for settings in json.load(sys.stdin):
     os.environ.clear()
     os.environ.update(settings)
-    print(json.dumps(_storage.endpoint() or ""))
+    print(json.dumps(_aws_settings.endpoint() or ""))
 `
 
 func TestPythonFindsTheServerThatTheStoreUses(t *testing.T) {

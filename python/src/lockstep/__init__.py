@@ -6,10 +6,11 @@ result = lockstep.run("program.py", out="counts", workers=8)
 result.rows, result.report, result.dataset()
 """
 
-from lockstep._api import How, Keys, Mode, Result, dry_run, dry_run_sql, join, run, sql, verify
+from lockstep._api import How, Keys, Result, dry_run, dry_run_sql, join, run, sql, verify
 from lockstep._errors import Error, Failed, Refused, Wrong
 from lockstep._round import Round
 from lockstep._tables import Table
+from lockstep._target import Mode
 
 __all__ = [
     "Error",

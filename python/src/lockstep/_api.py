@@ -16,6 +16,7 @@ from lockstep import _buckets, _command, _tables, _urls
 from lockstep._errors import Error, Failed, Refused, Wrong
 from lockstep._stage import ReadPipe, Stage
 from lockstep._tables import Table
+from lockstep._target import Mode
 from lockstep._urls import Location
 
 if TYPE_CHECKING:
@@ -23,13 +24,12 @@ if TYPE_CHECKING:
     import pyarrow.dataset
     import pyiceberg.table
 
-    from lockstep._target import Write
+    from lockstep._table_commit import Write
 
 How: TypeAlias = Literal["inner", "left", "right", "full", "semi", "anti"]
 # A column of both tables, several, or the left table's names mapped to the right's.
 Keys: TypeAlias = str | Sequence[str] | Mapping[str, str]
 Out: TypeAlias = Union[Location, "deltalake.DeltaTable", "pyiceberg.table.Table"]
-Mode: TypeAlias = Literal["append", "overwrite", "replace-partitions"]
 Flag: TypeAlias = Location | float | Sequence[str] | None
 # Is given each input, and a function that lists it. Returns what that does, which is the command's argument.
 Observer: TypeAlias = Callable[[Table, Callable[[], str]], str]
@@ -62,9 +62,9 @@ class Result:
         INT96 timestamps are read once, to choose a unit that holds them. If two columns need different units, the dataset
         holds its rows in memory. Raises Error if no unit holds one column.
         """
-        from lockstep import _storage
+        from lockstep import _result_dataset
 
-        return _storage.dataset(self.out, self.files(), self.report.get("notes", {}).get("partition_columns", []))
+        return _result_dataset.of(self.out, self.files(), self.report.get("notes", {}).get("partition_columns", []))
 
 
 @dataclass(frozen=True)
@@ -219,9 +219,9 @@ def _write_to(out: Any, mode: Any, txn: object, flags: Mapping[str, Flag]) -> Wr
         raise Refused(f'a txn is a line of text, such as "2027-01-08", and not {txn!r}')
     if flags.get("overwrite"):
         raise Refused('overwrite is for a directory: to replace the rows of a table, say mode="overwrite"')
-    from lockstep import _target
+    from lockstep import _table_commit
 
-    return _target.Write(_target.of(out), mode or "append", txn)
+    return _table_commit.Write(_table_commit.target_of(out), mode or "append", txn)
 
 
 def _commit(out: Location, flags: dict[str, Flag], command: Callable[[dict[str, Flag]], _command.Outcome]) -> Result:

@@ -11,6 +11,8 @@ from pyarrow import types
 Path: TypeAlias = tuple[str, ...]
 # Returns an array in another layout, or None if it has nothing against the array's outermost one.
 Rule: TypeAlias = Callable[[pa.Array, Path], pa.Array | None]
+# How many digits after a second's point each unit of time has.
+UNIT_DIGITS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 
 
 def without_views(table: pa.Table) -> pa.Table:

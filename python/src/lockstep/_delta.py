@@ -13,7 +13,7 @@ from arro3.core import ChunkedArray, DataType, Table, struct_field
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
-from lockstep import _buckets, _credentials, _releases, _schema, _urls
+from lockstep import _aws_settings, _buckets, _credentials, _releases, _schema, _urls
 from lockstep._errors import Refused, raise_if_outage, unreadable
 
 # Features that only concern the log, or whose use is checked here or against the footers.
@@ -78,8 +78,8 @@ def _server_options(url: str) -> dict[str, str]:
     """Returns what leads deltalake to the command's server."""
     from lockstep import _storage
 
-    if server := _storage.endpoint():  # Once it is told of one, it reads AWS's files only if it is forced to.
-        keys = _storage.stored_keys()
+    if server := _aws_settings.endpoint():  # Once it is told of one, it reads AWS's files only if it is forced to.
+        keys = _aws_settings.stored_keys()
         if not (keys or os.environ.get("AWS_ACCESS_KEY_ID") or _buckets.is_unsigned(_storage.split(url)[0])):
             keys = {"AWS_FORCE_CREDENTIAL_LOAD": "true"}
         return {"AWS_ENDPOINT_URL": server, "AWS_ENDPOINT_URL_S3": server, "AWS_ALLOW_HTTP": "true"} | keys

@@ -21,10 +21,9 @@ from deltalake.fs import DeltaStorageHandler
 from deltalake.transaction import AddAction, RemoveAction
 
 from lockstep import _credentials, _deleted, _delta, _releases, _storage, _urls
-from lockstep._api import Mode
 from lockstep._errors import Error, Refused
-from lockstep._named import canonical
-from lockstep._target import Conflict, Partition, Shape
+from lockstep._target import Conflict, Mode, Partition, Shape
+from lockstep._urls import canonical
 from lockstep._written import Column, Leaf, Written
 
 # Features that ask nothing of a writer of whole files, or whose use is checked here.

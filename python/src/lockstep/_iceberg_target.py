@@ -23,10 +23,9 @@ from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedField, StructType
 
 from lockstep import _manifests, _releases, _storage, _urls
-from lockstep._api import Mode
 from lockstep._errors import Refused
 from lockstep._rows import Rows
-from lockstep._target import Conflict, Partition, Shape
+from lockstep._target import Conflict, Mode, Partition, Shape
 from lockstep._written import Column, Written
 
 # pyiceberg writes no later one.

@@ -16,7 +16,6 @@ from lockstep._worker import Worker
 
 # The worker hashes a number by its value modulo this prime, as Python does. So 5, 5.0 and 5.00 agree.
 PRIME = 2**61 - 1
-DIGITS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 SECONDS_IN_A_DAY = 86400
 NULL = pa.scalar(0, pa.uint64())
 ODD = pa.scalar(0x9E3779B97F4A7C15, pa.uint64())
@@ -72,7 +71,7 @@ class Hasher:
         if types.is_interval(t):
             return self.of(a.view(pa.binary(t.byte_width)))
         if types.is_temporal(t):
-            return self._of_integers(a, pow(10, -DIGITS["ms" if types.is_date64(t) else t.unit], PRIME))
+            return self._of_integers(a, pow(10, -_arrow.UNIT_DIGITS["ms" if types.is_date64(t) else t.unit], PRIME))
         a = a.cast(pa.large_binary())
         _, offsets, data = a.buffers()
         ends = memoryview(offsets).cast("B")[8 * a.offset : 8 * (a.offset + len(a) + 1)].cast("q")

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
-from lockstep import _urls
+from lockstep._urls import canonical
 
 WILDCARD = re.compile(r"[*?[{]")
 # An escaped character, a class, a ** that is a whole step, or any other character.
@@ -35,12 +35,6 @@ class Named:
             if (below := _below(root, files)) and (expression := _compile(pattern)):
                 named.update(file for file in below if expression.fullmatch(file, len(root) + 1))
         return named
-
-
-def canonical(name: str) -> str:
-    """Returns the same for every name of a file."""
-    url = _urls.url(name)
-    return re.sub("^s3a:", "s3:", url) if "://" in url else os.path.realpath(url)
 
 
 def _listed(list_file: str) -> list[str]:

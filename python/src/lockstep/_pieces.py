@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pyarrow.pandas_compat import get_logical_type
 
-from lockstep import _arrow, _columns, _frames, _tables
+from lockstep import _arrow, _columns, _frames, _releases
 from lockstep._errors import Refused
 
 if TYPE_CHECKING:
@@ -39,16 +39,16 @@ DUCKDB_GROUP = 122_880  # rows, as in its own files. It makes one page of each c
 def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     """Yields pieces of `size` rows. They may need the directory `scratch` until they are written."""
     notes: dict[str, str] = {}
-    if _tables._is(table, "duckdb", "DuckDBPyRelation"):
+    if _releases.is_a(table, "duckdb", "DuckDBPyRelation"):
         notes = _order_notes(table.types)
         kinds = {found[2] for kind in table.types for found in DUCKDB_TYPE.finditer(str(kind))}
         table = _with_casts(table) if kinds & CASTS.keys() else table
         # pyarrow refuses an interval, of which DuckDB's file would drop the microseconds.
         if kinds & NOT_STREAMED and "INTERVAL" not in kinds:
             return _by_duckdb(table, size, scratch / "whole", notes)
-    elif _tables._is(table, "polars", "DataFrame"):
+    elif _releases.is_a(table, "polars", "DataFrame"):
         table = _of_polars(table)
-    elif _tables._is(table, "pandas", "DataFrame"):  # As in to_parquet, which may keep an index in the metadata alone.
+    elif _releases.is_a(table, "pandas", "DataFrame"):  # As in to_parquet, which may keep an index in the metadata alone.
         table = pa.Table.from_pandas(table, preserve_index=any(name is not None for name in table.index.names))
     elif isinstance(table, pa.Table | pa.RecordBatch):
         table = _in_one_order(_without_row_labels(_without_ranges(pa.table(table))))

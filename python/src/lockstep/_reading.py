@@ -9,15 +9,13 @@ from __future__ import annotations
 
 import re
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from lockstep import _tables
 from lockstep._errors import Failed, Refused
-from lockstep._named import Named, canonical
+from lockstep._named import Named
 from lockstep._rows import Rows
-
-if TYPE_CHECKING:
-    from lockstep._target import Target
+from lockstep._target import Target
+from lockstep._urls import canonical
 
 # Tables leave such folders to their users. One with "=" is a partition's.
 HIDDEN_FOLDER = re.compile(r"/[_.][^/=]*/")

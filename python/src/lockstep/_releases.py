@@ -1,9 +1,15 @@
-"""The package does not install the libraries of tables, so it must check that they are new enough."""
+"""The package does not install the libraries of tables, so it must tell their objects without them, and check their releases."""
 
 import importlib
 import re
+import sys
 
 from lockstep._errors import Refused
+
+
+def is_a(table: object, module: str, name: str) -> bool:
+    """Imports nothing. The class is also missing while another thread is importing its module."""
+    return isinstance(table, getattr(sys.modules.get(module), name, ()))
 
 
 def require(library: str, least: str, purpose: str) -> None:

@@ -14,9 +14,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from lockstep import _storage, _urls
+from lockstep import _arrow, _storage, _urls
 from lockstep._errors import Refused
-from lockstep._keys import DIGITS
 
 NULL = "__HIVE_DEFAULT_PARTITION__"
 PARTITION_TYPES = {
@@ -149,7 +148,8 @@ def _check_constant(name: str, t: pa.DataType, values: Mapping[str, object]) -> 
         leaf = file.reader.column_paths.index([name])
         # INT96 is compared in nanoseconds, wrapped alike. In other units pyarrow misreads some: see _int96.
         if file.schema.column(leaf).physical_type == "INT96" and pa.types.is_timestamp(t):
-            wanted = pc.multiply(wanted.cast(pa.int64()), 10 ** (DIGITS["ns"] - DIGITS[t.unit])).cast(pa.timestamp("ns"))
+            per_unit = 10 ** (_arrow.UNIT_DIGITS["ns"] - _arrow.UNIT_DIGITS[t.unit])
+            wanted = pc.multiply(wanted.cast(pa.int64()), per_unit).cast(pa.timestamp("ns"))
         is_sound = t in PARTITION_TYPES and SOUND_WRITERS.match(file.metadata.created_by or "")
         for group in range(file.num_row_groups):
             if is_sound and _shows_only(file.metadata.row_group(group).column(leaf).statistics, wanted[0]):

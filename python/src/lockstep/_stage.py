@@ -11,13 +11,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import TYPE_CHECKING, Protocol, runtime_checkable
+from typing import Protocol, TypeVar, runtime_checkable
 
 from lockstep import _urls
 from lockstep._errors import Refused
 
-if TYPE_CHECKING:
-    from lockstep._tables import Table
+T = TypeVar("T")
 
 ROWS_IN_A_FILE = 1 << 18
 FILES_AT_ONCE = 8
@@ -44,7 +43,7 @@ class Stage:
     _written: dict[int, tuple[InMemory, list[str]]] = field(default_factory=dict)
     _piped: dict[str, Path] = field(default_factory=dict)
 
-    def take(self, table: Table) -> Table:
+    def take(self, table: T) -> T | str | list[str]:
         """Returns a table in memory as the URLs that its files will have, a list in a pipe as a copy, and any other as it is."""
         if isinstance(table, str) and table.startswith("@") and Path(table[1:]).is_fifo():
             if table not in self._piped:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import importlib.util
 import os
-import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
@@ -42,23 +41,23 @@ def has_a_log(table: object, argument: str) -> bool:
     """Reports whether an input is a Delta or an Iceberg table. It is given what `argument` returned for it."""
     if isinstance(table, str | os.PathLike):  # Only a Delta table's path becomes a list.
         return argument.startswith("@") and not os.fspath(table).startswith("@")
-    return _is(table, "deltalake", "DeltaTable") or _is(table, "pyiceberg.table", "Table")
+    return _releases.is_a(table, "deltalake", "DeltaTable") or _releases.is_a(table, "pyiceberg.table", "Table")
 
 
 def check_none_was_hidden(arguments: Iterable[str], reason: str | None) -> None:
     """Raises Failed if the command has refused a Delta table that it was given only because of an outage."""
-    if reason and "is a Delta table" in reason and (hidden := next(filter(_is_delta, arguments), None)):
+    if reason and "is a Delta table" in reason and (hidden := next(filter(is_delta, arguments), None)):
         raise Failed(f"an outage hid that {hidden} is a Delta table: call again")
 
 
 def _is_known_as_delta(location: str) -> bool:
     try:
-        return _is_delta(location)
+        return is_delta(location)
     except Failed:  # Most inputs are plain files, and the command waits for the store.
         return False
 
 
-def _is_delta(location: str) -> bool:
+def is_delta(location: str) -> bool:
     """Reports whether a Delta table is there that can be loaded. Raises Failed in an outage."""
     if location.startswith("@") or importlib.util.find_spec("deltalake") is None:
         return False
@@ -76,30 +75,25 @@ def _is_delta(location: str) -> bool:
 
 def _lines(table: Any) -> list[str]:
     # These imports are slow, and their libraries need not be installed.
-    if _is(table, "deltalake", "DeltaTable"):
+    if _releases.is_a(table, "deltalake", "DeltaTable"):
         from lockstep import _delta
 
         return _delta.lines(table)
-    if _is(table, "pyiceberg.table", "Table"):
+    if _releases.is_a(table, "pyiceberg.table", "Table"):
         _releases.require("pyiceberg", "0.10.0", "reading an Iceberg table")
         from lockstep import _iceberg
 
         return _iceberg.lines(table)
-    if _is(table, "pyiceberg.table", "TableScan"):
+    if _releases.is_a(table, "pyiceberg.table", "TableScan"):
         raise Refused(
             "an Iceberg scan may have a filter, a limit or chosen columns, which the join would ignore: "
             "give the table itself, with left_where or right_where, and left_columns or right_columns"
         )
-    if _is(table, "pyarrow.dataset", "Dataset"):
+    if _releases.is_a(table, "pyarrow.dataset", "Dataset"):
         from lockstep import _dataset
 
         return _dataset.snapshot(table).lines()
     return _file_lines(table)
-
-
-def _is(table: object, module: str, name: str) -> bool:
-    """Imports nothing. The class is also missing while another thread is importing its module."""
-    return isinstance(table, getattr(sys.modules.get(module), name, ()))
 
 
 def _file_lines(files: object) -> list[str]:

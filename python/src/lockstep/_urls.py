@@ -17,6 +17,11 @@ def url(location: Location) -> str:
     return re.sub(r"^(s3a?://[^/]+)/+", r"\1/", text).rstrip("/") if "://" in text else absolute(text)
 
 
+def canonical(name: str) -> str:
+    """Returns the same for every name of a file."""
+    return re.sub("^s3a:", "s3:", whole) if "://" in (whole := url(name)) else os.path.realpath(whole)
+
+
 def glob(location: Location) -> str:
     """Is `url`, but leaves a relative path to the command if the working directory's name could be taken for a glob."""
     text, whole = os.fspath(location).removeprefix("file://"), url(location)
