@@ -20,7 +20,7 @@ import (
 //go:embed go.mod [a-z]*.go cmd/lockstep/[a-z]*.go lab/[a-z]*.go store/[a-z]*.go join/[a-z]*.go query/[a-z]*.go
 //go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/*/*/*/[a-z]*.go internal/*/*/*/*/[a-z]*.go
 //go:embed store/*/[a-z]*.go store/*/*/[a-z]*.go
-//go:embed python/[a-z]*.go python/src/lockstep/[_a-z]*.py internal/*/*/[_a-z]*.py internal/report/htmlreport/*.html
+//go:embed python/[a-z]*.go python/src/lockstep/[_a-z]*.py python/src/lockstep/*/[_a-z]*.py internal/*/*/[_a-z]*.py internal/report/htmlreport/*.html
 //go:embed internal/data/julian/zones.txt internal/lab/launcher/guard.sh
 var source embed.FS
 

@@ -6,5 +6,5 @@ import "embed"
 
 // Source has the package in src/lockstep.
 //
-//go:embed src/lockstep/*.py
+//go:embed src/lockstep/*.py src/lockstep/*/*.py
 var Source embed.FS

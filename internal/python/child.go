@@ -30,7 +30,7 @@ const socketBuffer = 2 << 20
 // sweepTimeout keeps a process that cannot be killed from holding up the report of a failed step.
 const sweepTimeout = 5 * time.Second
 
-// child is the Python process that forks the steps (_parent.py). It and they end with the worker, and it ends as a step that dies does.
+// child is the Python process that forks the steps (_fork_server.py). It and they end with the worker, and it ends as a step that dies does.
 type child struct {
 	args    Args
 	process *os.Process
@@ -104,7 +104,7 @@ func command(ctx context.Context, source Source) *exec.Cmd {
 	// The user's settings win over these. With one seed, hash() agrees on all ranks. Without a number of threads,
 	// NumPy and pyarrow would start one for each core of the machine.
 	defaults := []string{"PYTHONHASHSEED=0", fmt.Sprint("OMP_NUM_THREADS=", runtime.GOMAXPROCS(0))}
-	cmd.Env = slices.Concat(defaults, os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._start"].Source)})
+	cmd.Env = slices.Concat(defaults, os.Environ(), []string{"LOCKSTEP_START=" + string(source.Modules["lockstep._worker._start"].Source)})
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(job), os.Stderr, os.Stderr // The worker's own output is its events.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error {
@@ -131,7 +131,7 @@ func inHex(path string) string {
 func killMarked() {
 	ctx, cancel := context.WithTimeout(context.Background(), sweepTimeout)
 	defer cancel()
-	script, _ := python.Source.ReadFile("src/lockstep/_mark.py")                                // It is embedded.
+	script, _ := python.Source.ReadFile("src/lockstep/_worker/_stray_processes.py")             // It is embedded.
 	_ = exec.CommandContext(ctx, library.Interpreter(), "-P", "-S", "-c", string(script)).Run() // The step has failed anyway.
 }
 

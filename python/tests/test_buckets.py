@@ -104,7 +104,7 @@ def test_a_delta_table_on_another_server_with_keys_in_the_credentials_file(signe
     Path("credentials").write_text("[lab]\naws_access_key_id = key\naws_secret_access_key = secret\n")
     settings = {name: value for name, value in os.environ.items() if "ACCESS_KEY" not in name}
     settings |= {"AWS_SHARED_CREDENTIALS_FILE": "credentials", "AWS_METADATA_ENDPOINT": settings["AWS_ENDPOINT_URL_S3"]}
-    script = "from lockstep import _delta; assert _delta.exists('s3://ours/t')"
+    script = "from lockstep._formats import _delta; assert _delta.exists('s3://ours/t')"
     subprocess.run([sys.executable, "-c", script], env=settings | {"AWS_PROFILE": "lab"}, check=True)
 
 
@@ -129,7 +129,7 @@ def test_a_delta_table_on_another_server_with_keys_that_must_be_fetched(signed, 
     )
     settings = {name: value for name, value in os.environ.items() if "ACCESS_KEY" not in name}
     settings |= {"AWS_CONFIG_FILE": "config", "AWS_PROFILE": profile, "AWS_METADATA_ENDPOINT": settings["AWS_ENDPOINT_URL_S3"]}
-    script = "from lockstep import _delta; assert _delta.exists('s3://ours/t')"
+    script = "from lockstep._formats import _delta; assert _delta.exists('s3://ours/t')"
     with ThreadingHTTPServer(("127.0.0.1", 0), Roles) as server:
         threading.Thread(target=server.serve_forever).start()
         # A client that ignored these settings would meet the proxy, and not Amazon.
@@ -173,7 +173,7 @@ def test_a_buckets_options_do_not_hide_the_credentials_file(signed, bucket):
     Path("credentials").write_text("[default]\naws_access_key_id = key\naws_secret_access_key = secret\n")
     settings = {name: value for name, value in os.environ.items() if "ACCESS_KEY" not in name}
     settings |= {"AWS_SHARED_CREDENTIALS_FILE": "credentials", "AWS_METADATA_ENDPOINT": settings["AWS_ENDPOINT_URL_S3"]}
-    script = f"""from lockstep import _delta
+    script = f"""from lockstep._formats import _delta
 _delta._server_options = lambda _: {{}}  # as for Amazon's S3
 assert _delta.exists("s3://{bucket}/t")"""
     settings |= {"AWS_ALLOW_HTTP": "true", "LOCKSTEP_REQUESTER_PAYS_BUCKET": "paid"}

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import lockstep
-from lockstep import _aws_settings
+from lockstep._store import _aws_settings
 
 ROWS = pa.table({"k": range(4), "x": [0.5] * 4, "batch": ["12", "12", "13", None], "lane": pa.array([1, 2, 3, -4], pa.int16())})
 

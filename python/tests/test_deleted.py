@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import lockstep
-from lockstep import _deleted
+from lockstep._formats import _deleted_rows
 
 GROUP, GROUPS = 5000, 8
 # The part of each row group that is deleted, by file.
@@ -32,7 +32,7 @@ def live(request, start_s3):
         k = [i // 2 if is_kept else -1 for i, is_kept in zip(ids, kept.to_pylist(), strict=True)]
         rows = pa.table({"id": ids, "k": k, "gene": [f"g{i % 7}" for i in ids], "calls": [[i] * (i % 3) or None for i in ids]})
         pq.write_table(rows, f"{root.removeprefix('s3://')}/{n}.parquet", row_group_size=GROUP, filesystem=files)
-        lines.append(f"{root}/{n}.parquet" + (f"\t{_deleted.all_but(kept)}" if shares else ""))
+        lines.append(f"{root}/{n}.parquet" + (f"\t{_deleted_rows.all_but(kept)}" if shares else ""))
         left.append(rows.filter(kept))
     pathlib.Path("t").write_text("\n".join(lines))
     return pa.concat_tables(left)
@@ -83,11 +83,11 @@ def test_a_program(live):
     [
         "keys.parquet\t#deleted=",
         "keys.parquet\t#deleted=1,2",
-        f"keys.parquet\t{_deleted.at([pa.array([100])], 101, '')}",
-        f"keys.parquet\t{_deleted.at([pa.array([10**8])], 10**9, '')}",
-        f"keys.parquet\t{_deleted.at([pa.array([1])], 2, '')[:-4]}",
-        f"keys.parquet\t{_deleted.at([pa.array([1])], 2, '')}\tsite=a",
-        f"*.parquet\t{_deleted.at([pa.array([1])], 2, '')}",
+        f"keys.parquet\t{_deleted_rows.at([pa.array([100])], 101, '')}",
+        f"keys.parquet\t{_deleted_rows.at([pa.array([10**8])], 10**9, '')}",
+        f"keys.parquet\t{_deleted_rows.at([pa.array([1])], 2, '')[:-4]}",
+        f"keys.parquet\t{_deleted_rows.at([pa.array([1])], 2, '')}\tsite=a",
+        f"*.parquet\t{_deleted_rows.at([pa.array([1])], 2, '')}",
     ],
     ids=["empty", "numbers", "just past the end", "far past the end", "cut short", "not last", "glob"],
 )

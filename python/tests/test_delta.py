@@ -19,7 +19,8 @@ from deltalake.schema import ArrayType, PrimitiveType
 from pyroaring import BitMap
 
 import lockstep
-from lockstep import _delta, _storage
+from lockstep._formats import _delta
+from lockstep._store import _files
 
 ROWS = pa.table(
     {
@@ -184,7 +185,7 @@ def test_the_log_is_not_read_from_a_server_that_the_command_ignores(start_s3, mo
         for _ in range(versions):
             write_deltalake("s3://test/t", ROWS, mode="append", storage_options=options)
     mirror, amazon = servers
-    monkeypatch.setattr(_storage, "amazon", lambda _: amazon)
+    monkeypatch.setattr(_files, "amazon", lambda _: amazon)
     monkeypatch.delenv("AWS_ENDPOINT_URL_S3")
     for name, value in {variable: mirror, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "true", "AWS_ALLOW_HTTP": "true"}.items():
         monkeypatch.setenv(name, value)
@@ -204,7 +205,7 @@ def test_an_ignored_variable_does_not_hide_the_credentials_file(start_s3, monkey
         "AWS_EC2_METADATA_DISABLED": "true",
         "AWS_REGION": "us-east-1",
     }
-    script = f"from lockstep import _delta, _storage; _storage.amazon = lambda _: {amazon!r}; _delta.load('s3://test/t')"
+    script = f"from lockstep._formats import _delta; from lockstep._store import _files; _files.amazon = lambda _: {amazon!r}; _delta.load('s3://test/t')"
     others = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
     subprocess.run([sys.executable, "-c", script], env=others | settings, check=True)
 

@@ -14,7 +14,7 @@ import pytest
 from deltalake import DeltaTable
 
 import lockstep
-from lockstep import _stage
+from lockstep._client import _staging
 
 SMALL = {"workers": 1, "no_namespaces": True}
 LARGE = 2**60 + 1
@@ -128,7 +128,7 @@ def test_a_relation_needs_no_access_to_files(keys):
 
 @pytest.mark.parametrize("make", [pl.from_arrow, duckdb.from_arrow])
 def test_a_copy_has_checksums(tmp_path, make):
-    (file,) = _stage.Stage(tmp_path / "staged", None).take(make(pa.table({"text": ["abc", "needle", "xyz"]})))
+    (file,) = _staging.Stage(tmp_path / "staged", None).take(make(pa.table({"text": ["abc", "needle", "xyz"]})))
     with open(file, "rb") as copy, pytest.raises(OSError, match="CRC"):
         pq.read_table(pa.BufferReader(copy.read().replace(b"needle", b"noodle")), page_checksum_verification=True)
 
@@ -205,15 +205,15 @@ def test_duckdb_s_sums_stay_exact(keys):
 
 
 def test_tables_that_are_made_one_at_a_time_each_have_their_own_rows(tmp_path):
-    stage = _stage.Stage(tmp_path / "staged", None)
+    stage = _staging.Stage(tmp_path / "staged", None)
     files = [stage.take(pa.table({"month": [month]})) for month in range(100)]
     assert [pq.read_table(file)["month"].to_pylist() for (file,) in files] == [[month] for month in range(100)]
 
 
 def test_the_same_rows_in_other_batches_make_the_same_files(tmp_path):
-    count = _stage.ROWS_IN_A_FILE + 5000
+    count = _staging.ROWS_IN_A_FILE + 5000
     frame = pl.select(k=pl.int_range(2 * count)).with_columns(s=(pl.col("k") % 99).cast(pl.String).cast(pl.Categorical))
-    stage = _stage.Stage(tmp_path / "staged", None)
+    stage = _staging.Stage(tmp_path / "staged", None)
     assert stage.take(frame) == stage.take(pl.concat(frame.iter_slices(7777), rechunk=False))
     for rows in (5000, 77_777):
         frame.write_parquet(f"{rows}.parquet", row_group_size=rows)

@@ -4,7 +4,7 @@ import sys
 # A module is in sys.modules from the start of its import, which another thread may be making.
 CALLER = """
 import sys, types, pyarrow, lockstep
-from lockstep import _frames
+from lockstep._arrow import _frames
 rows = pyarrow.table({"k": [1]})
 for name in "pyarrow.dataset", "deltalake", "pyiceberg.table", "polars", "duckdb":
     sys.modules[name] = types.ModuleType(name)

@@ -18,7 +18,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 import lockstep
-from lockstep import _stage
+from lockstep._client import _staging
 
 SMALL = {"workers": 2, "no_namespaces": True}
 SHEET = {"k": [1, 7, 500], "id": ["007", None, "1E5"]}
@@ -107,7 +107,7 @@ def test_a_dry_run_and_a_refusal_leave_nothing(keys):
 
 
 def test_an_interrupted_job_resumes_with_the_same_rows_in_other_batches():
-    count = 2 * _stage.ROWS_IN_A_FILE + 5
+    count = 2 * _staging.ROWS_IN_A_FILE + 5
     job = {"on": "k", "out": "out", "rounds": 40, "workers": 2, "link_rate": "20mbit"}
     call = f"import lockstep, pyarrow as pa; t = pa.table({{'k': range({count})}}); lockstep.join(t, t, events='events', **{job})"
     events = pathlib.Path("events")

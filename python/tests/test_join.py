@@ -23,7 +23,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 import lockstep
-from lockstep import _urls
+from lockstep._store import _urls
 
 SMALL = {"on": "k", "out": "out", "workers": 2}
 

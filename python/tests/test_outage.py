@@ -12,7 +12,9 @@ from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 
 import lockstep
-from lockstep import _aws_settings, _dataset, _delta, _storage, _tables
+from lockstep._client import _inputs
+from lockstep._formats import _dataset, _delta
+from lockstep._store import _aws_settings, _files
 
 
 @pytest.fixture
@@ -45,12 +47,12 @@ def test_a_store_that_is_down_does_not_refuse_a_job(monkeypatch):
         monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
         monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
         with pytest.raises(lockstep.Failed, match="cannot read the footer"):
-            _storage.read_schemas(["s3://bucket/0.parquet"])
+            _files.read_schemas(["s3://bucket/0.parquet"])
 
 
 def test_a_file_that_is_not_there_refuses_a_job(tmp_path):
     with pytest.raises(lockstep.Refused, match="cannot read the footer"):
-        _storage.read_schemas([str(tmp_path / "0.parquet")])
+        _files.read_schemas([str(tmp_path / "0.parquet")])
 
 
 @pytest.mark.parametrize(("status", "verdict"), [(503, lockstep.Failed), (403, lockstep.Refused)])
@@ -67,8 +69,8 @@ def test_an_outage_does_not_say_that_an_output_is_no_table(store, keys):
 
 
 def test_an_outage_that_hides_a_delta_table_does_not_refuse_it(keys, monkeypatch):
-    def during_the_outage(_, real=_tables.is_delta):
-        monkeypatch.setattr(_tables, "is_delta", real)
+    def during_the_outage(_, real=_inputs.is_delta):
+        monkeypatch.setattr(_inputs, "is_delta", real)
         return False
 
     write_deltalake("delta", pyarrow.table({"k": [1]}))
@@ -76,7 +78,7 @@ def test_an_outage_that_hides_a_delta_table_does_not_refuse_it(keys, monkeypatch
         lambda: lockstep.join("delta", keys, on="k", out="out", workers=1),
         lambda: lockstep.sql("SELECT * FROM t", tables={"t": "delta"}, out="out", workers=1),
     ):
-        monkeypatch.setattr(_tables, "is_delta", during_the_outage)
+        monkeypatch.setattr(_inputs, "is_delta", during_the_outage)
         with pytest.raises(lockstep.Failed, match="an outage hid"):
             call()
 
@@ -99,7 +101,7 @@ def test_a_region_that_cannot_be_asked_for_does_not_refuse_a_job(monkeypatch):
     monkeypatch.setattr(_aws_settings, "endpoint", lambda: None)
     monkeypatch.setattr(pyarrow.fs, "resolve_s3_region", resolve)
     with pytest.raises(lockstep.Failed, match="cannot reach"):
-        _storage.read_schemas(["s3://bucket/0.parquet"])
+        _files.read_schemas(["s3://bucket/0.parquet"])
 
 
 @pytest.mark.parametrize("status", [0, 408, 429, 500, 503, 403, 404, 501])

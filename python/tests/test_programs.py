@@ -497,7 +497,7 @@ def test_a_file_that_is_rewritten_in_pieces_keeps_its_labels_lists_and_order_of_
 
 def test_files_are_rewritten_in_rounds_that_take_a_part_of_a_worker_s_life(run):
     program = """
-        from lockstep import _rewrite
+        from lockstep._worker import _rewrite
         quick = _rewrite._rewritten
         _rewrite._rewritten = lambda *args: time.sleep(5) or quick(*args)  # as a slow link would
         def step(r):
@@ -510,7 +510,7 @@ def test_files_are_rewritten_in_rounds_that_take_a_part_of_a_worker_s_life(run):
 
 def test_files_that_are_being_rewritten_give_up_their_room(run):
     program = """
-        from lockstep import _rewrite
+        from lockstep._worker import _rewrite
         def once_there_is_room(*args, rewritten=_rewrite._rewritten):
             for _ in range(600):
                 if int(subprocess.run(["du", "-sbk", HERE / "out"], capture_output=True).stdout.split()[0]) < 6 << 10:

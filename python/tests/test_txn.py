@@ -18,10 +18,11 @@ import pytest
 from lakes import Delta, Iceberg
 
 import lockstep
-from lockstep import _delta_target, _table_commit, _written
-from lockstep._delta_target import DeltaTarget
-from lockstep._iceberg_target import IcebergTarget
-from lockstep._named import Named
+from lockstep._client import _table_commit
+from lockstep._client._input_files import Named
+from lockstep._formats import _delta_target, _output_files
+from lockstep._formats._delta_target import DeltaTarget
+from lockstep._formats._iceberg_target import IcebergTarget
 
 ROWS = pa.table({"k": range(100)})
 OTHER = pa.table({"k": [-1]})
@@ -160,11 +161,11 @@ def test_a_caller_knows_that_its_job_was_taken_over(lake, monkeypatch):
 
 def test_a_caller_that_wakes_after_a_vacuum_removes_nothing(lake, uncommitted, monkeypatch):
     def paused(_):
-        monkeypatch.setattr(_written, "has_lost_files", lambda _: False)
+        monkeypatch.setattr(_output_files, "has_lost_files", lambda _: False)
         call(lake)
         os.remove(uncommitted[0])
 
-    monkeypatch.setattr(_written, "has_lost_files", paused)
+    monkeypatch.setattr(_output_files, "has_lost_files", paused)
     assert call(lake).report["already_committed"]
     assert len(uncommitted) > 1 and all(map(os.path.exists, uncommitted[1:]))
 
@@ -419,7 +420,9 @@ def remove_a_file_of_the_job():
 
 def test_a_file_that_is_vacuumed_before_the_commit_is_written_again(lake, monkeypatch):
     with monkeypatch.context() as patch, pytest.raises(lockstep.Failed, match="nothing was committed"):
-        patch.setattr(_written, "read", lambda *given, read=_written.read: (read(*given), remove_a_file_of_the_job())[0])
+        patch.setattr(
+            _output_files, "read", lambda *given, read=_output_files.read: (read(*given), remove_a_file_of_the_job())[0]
+        )
         call(lake)
     call(lake)
     assert (held(lake), lake.commits()) == (ONCE, 1)
@@ -464,9 +467,9 @@ def test_the_answer_to_the_commit_is_lost(lake, at_the_commit):
 
 CALLER = """
 import os, sys, lakes, lockstep
-from lockstep import _delta_target, _iceberg_target, _written
+from lockstep._formats import _delta_target, _iceberg_target, _output_files
 kind, night, step = sys.argv[1:]
-for owner in _delta_target.DeltaTarget, _iceberg_target.IcebergTarget, _written:
+for owner in _delta_target.DeltaTarget, _iceberg_target.IcebergTarget, _output_files:
     setattr(owner, step, lambda *_: os.kill(os.getpid(), 9))
 lockstep.sql(f"SELECT k + 100 * {night} AS k FROM t", tables={"t": "keys.parquet"}, out=getattr(lakes, kind)().load(), txn=night,
              workers=2, no_namespaces=True, events=f"events-{os.getpid()}")

@@ -11,7 +11,7 @@ from test_identity import SITE, answer, host, put, run, site  # noqa: F401
 from test_programs import wait_until
 
 import lockstep
-from lockstep import _used
+from lockstep._worker import _used
 
 pytestmark = pytest.mark.usefixtures("site")
 

@@ -14,7 +14,7 @@ from pyiceberg.manifest import DataFileContent
 from pyiceberg.table import DataScan
 
 import lockstep
-from lockstep import _delta, _iceberg, _schema
+from lockstep._formats import _delta, _iceberg, _table_list
 
 ROWS, OTHER = pa.table({"k": [1, 2, 3]}), pa.table({"k": [-1]})
 both = pytest.mark.parametrize("lake", [Delta(), Iceberg()], ids=["delta", "iceberg"])
@@ -44,9 +44,9 @@ def delete_second_row(lake, file):
 def test_an_object_that_is_updated_while_it_is_listed_hides_no_commit(lake, monkeypatch):
     lake.create(ROWS.schema)
     lake.append(ROWS)
-    table, lines = lake.load(), _schema.lines
+    table, lines = lake.load(), _table_list.lines
     lake.append(OTHER)
-    monkeypatch.setattr(_schema, "lines", lambda *given: (updater(table)(), lines(*given))[1])
+    monkeypatch.setattr(_table_list, "lines", lambda *given: (updater(table)(), lines(*given))[1])
     with pytest.raises(lockstep.Failed, match="has changed since"):
         write(table, table, mode="overwrite")
     assert held(lake) == [-1, 1, 2, 3]

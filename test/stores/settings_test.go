@@ -54,7 +54,7 @@ func randomSettings(t *testing.T, dice *rand.Rand, stem string) map[string]strin
 
 const findServers = `
 import json, os, sys
-from lockstep import _aws_settings
+from lockstep._store import _aws_settings
 for settings in json.load(sys.stdin):
     os.environ.clear()
     os.environ.update(settings)

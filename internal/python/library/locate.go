@@ -18,7 +18,7 @@ const Variable = "LOCKSTEP_PYTHON"
 // Interpreter returns that Python.
 func Interpreter() string { return cmp.Or(os.Getenv(Variable), "python3") }
 
-// A locator is a Python that runs _locate.py.
+// A locator is a Python that runs _find_modules.py.
 type locator struct {
 	// Version is what it says first.
 	Version string
@@ -33,7 +33,7 @@ func startLocator(ctx context.Context, home string) (*locator, error) {
 	if err != nil {
 		return nil, err
 	}
-	script, _ := python.Source.ReadFile("src/lockstep/_locate.py") // It is embedded.
+	script, _ := python.Source.ReadFile("src/lockstep/_worker/_find_modules.py") // It is embedded.
 	ctx, kill := context.WithCancel(ctx)
 	cmd := exec.CommandContext(ctx, Interpreter(), "-B", "-P", "-c", string(script), home)
 	cmd.ExtraFiles, cmd.Stderr = []*os.File{theirs}, os.Stderr

@@ -12,19 +12,21 @@ from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Union, get_args
 
-from lockstep import _buckets, _command, _tables, _urls
+from lockstep import _command
+from lockstep._client import _inputs
+from lockstep._client._inputs import Table
+from lockstep._client._staging import ReadPipe, Stage
 from lockstep._errors import Error, Failed, Refused, Wrong
-from lockstep._stage import ReadPipe, Stage
-from lockstep._tables import Table
-from lockstep._target import Mode
-from lockstep._urls import Location
+from lockstep._formats._target import Mode
+from lockstep._store import _buckets, _urls
+from lockstep._store._urls import Location
 
 if TYPE_CHECKING:
     import deltalake
     import pyarrow.dataset
     import pyiceberg.table
 
-    from lockstep._table_commit import Write
+    from lockstep._client._table_commit import Write
 
 How: TypeAlias = Literal["inner", "left", "right", "full", "semi", "anti"]
 # A column of both tables, several, or the left table's names mapped to the right's.
@@ -49,9 +51,9 @@ class Result:
 
     def files(self) -> list[str]:
         """Returns the URLs of the committed files, as `_SUCCESS` lists them."""
-        from lockstep import _written
+        from lockstep._formats import _output_files
 
-        manifest = _written.manifest(self.out)
+        manifest = _output_files.manifest(self.out)
         if manifest["job"] != self.report["job"]:
             raise Error(f"another job has overwritten {self.out}")
         return [f"{self.out}/{file['name']}" for file in manifest["files"]]
@@ -62,7 +64,7 @@ class Result:
         INT96 timestamps are read once, to choose a unit that holds them. If two columns need different units, the dataset
         holds its rows in memory. Raises Error if no unit holds one column.
         """
-        from lockstep import _result_dataset
+        from lockstep._formats import _result_dataset
 
         return _result_dataset.of(self.out, self.files(), self.report.get("notes", {}).get("partition_columns", []))
 
@@ -219,7 +221,7 @@ def _write_to(out: Any, mode: Any, txn: object, flags: Mapping[str, Flag]) -> Wr
         raise Refused(f'a txn is a line of text, such as "2027-01-08", and not {txn!r}')
     if flags.get("overwrite"):
         raise Refused('overwrite is for a directory: to replace the rows of a table, say mode="overwrite"')
-    from lockstep import _table_commit
+    from lockstep._client import _table_commit
 
     return _table_commit.Write(_table_commit.target_of(out), mode or "append", txn)
 
@@ -324,10 +326,10 @@ def _run(
         stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]), read_pipe)
         inputs: dict[str, str] = {}
         for side, table in ("left", left), ("right", right):
-            inputs[side] = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, side)))
+            inputs[side] = observe(table, partial(_inputs.argument, stage.take(table), Path(scratch, side)))
         arguments = _spell_all({**inputs, "on": keys, **flags})
         outcome = _command.run([verb, *arguments, *stage.arguments()], progress, given)
-    _tables.check_none_was_hidden(inputs.values(), outcome.reason)
+    _inputs.check_none_was_hidden(inputs.values(), outcome.reason)
     return outcome
 
 
@@ -348,11 +350,11 @@ def _run_sql(
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")
-            argument = observe(table, partial(_tables.argument, stage.take(table), Path(scratch, str(number))))
+            argument = observe(table, partial(_inputs.argument, stage.take(table), Path(scratch, str(number))))
             inputs.append(argument)
             arguments.append(f"--table={name}={argument}")
         outcome = _command.run(["sql", *arguments, *stage.arguments()], progress, given)
-    _tables.check_none_was_hidden(inputs, outcome.reason)
+    _inputs.check_none_was_hidden(inputs, outcome.reason)
     return outcome
 
 

@@ -1,0 +1,1 @@
+"""Arrow's layouts and types, and what data frames add to them."""

@@ -1,0 +1,267 @@
+"""Commits a job's output to a Delta or an Iceberg table. journal/commit-to-tables.md has the reasons.
+
+The job is an ordinary one, whose location is a directory inside the table. No reader of the table sees its files until
+one commit names them all. That commit also records the txn, and holds only if the table has not recorded it meanwhile.
+Nothing here ever removes a file: a job that cannot be used is left to the table's vacuum, and the next directory is taken.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import os
+import random
+import tempfile
+import time
+import uuid
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import asdict
+from typing import Any
+
+import pyarrow.fs
+
+from lockstep._client import _inputs
+from lockstep._client._overwrite import Reading
+from lockstep._errors import Error, Failed, Refused, unreadable
+from lockstep._formats import _libraries, _output_files
+from lockstep._formats._output_files import Written
+from lockstep._formats._target import Conflict, Mode, Shape, Target
+from lockstep._store import _files, _urls
+
+# Each try that fails is another writer's commit.
+COMMIT_TRIES = 100
+LONGEST_PAUSE_SECONDS = 0.5
+# The shortest default for which a vacuum spares files that no commit names is Iceberg's three days.
+RESUME_SECONDS = 24 * 3600
+# In seconds. That caller may have died, so each wait ends. They grow, so that two callers let a long job finish.
+WAITS_FOR_ANOTHER_CALLER = 30, 60, 120, 240, 480, 960
+# Each that fails is taken by a caller with the same txn and another job.
+LOCATION_TRIES = 100
+LOOK_FOR_ROWS = "look for its rows, and give a new txn if they are not there"
+
+
+class _Vacuumed(Failed):
+    """The commit was made, and named a file that is gone."""
+
+
+def target_of(table: Any) -> Target:
+    # These imports are slow, and their libraries need not be installed.
+    if isinstance(table, str | os.PathLike) and _inputs.is_delta(os.fspath(table)):
+        from lockstep._formats import _delta
+
+        table = _delta.load(_urls.url(table))
+    if _libraries.is_a(table, "deltalake", "DeltaTable"):
+        _libraries.require("deltalake", "1.6.6", "committing to a Delta table")
+        from lockstep._formats._delta_target import DeltaTarget
+
+        return DeltaTarget(table)
+    if _libraries.is_a(table, "pyiceberg.table", "Table"):
+        _libraries.require("pyiceberg", "0.10.0", "committing to an Iceberg table")
+        from lockstep._formats._iceberg_target import IcebergTarget
+
+        return IcebergTarget(table)
+    raise Refused(f"out must be a path, or for a mode or a txn, a Delta or an Iceberg table that exists, and is {table!r}")
+
+
+class Write:
+    """One call's write to a table."""
+
+    def __init__(self, target: Target, mode: Mode, txn: str | None) -> None:
+        self.target, self._mode, self._txn = target, mode, txn
+        self._reading = Reading(target)
+        self._failures: tuple[type[Exception], ...] = (Error, Conflict, *target.errors)
+        name = uuid.uuid4().hex if txn is None else txn
+        self._prefix = _prefix(target, f"{target.identity}\n{name}")
+        self._old_prefix = _prefix(target, name)  # Release 08eb69c1 put the txn's files there.
+
+    def note_input(self, table: object, argument: Callable[[], str]) -> str:
+        return argument() if self._mode == "append" else self._reading.note(table, argument)
+
+    def files(self, rows: int) -> list[str]:
+        """Returns all the files of the commit, which had so many rows, or raises."""
+        files = self._live_files()
+        if sum(_files.read_each(files, "the footer", lambda _, file: file.metadata.num_rows, "ns")) != rows:
+            raise Error(f"later commits to {self.target.name} have rewritten or removed files of this one: read the table itself")
+        if self.target.has_deleted_rows(files):
+            raise Error(f"later commits to {self.target.name} have deleted rows of this one: read the table itself")
+        return files
+
+    def _live_files(self) -> list[str]:
+        return sorted(url for url in self.target.files() if url.startswith((self._prefix, self._old_prefix)))
+
+    def _missing(self, urls: Iterable[str]) -> set[str]:
+        """Returns those of a job's files that are no longer in the store."""
+        wanted = set(urls)
+        locations = {url[: url.index("/", len(self._prefix))] for url in wanted}
+        return wanted.difference(*map(_output_files.present, locations))
+
+    def describe(self, job: Callable[[str, str], str]) -> str:
+        """Returns what a dry run gives for a location and a file for --into."""
+        with self._before_the_job():
+            self.target.refresh()
+            shape = self.target.shape(self._mode)
+            location = self._locations()[-1]
+        with _described(shape) as into:
+            return job(location, into)
+
+    def run(self, job: Callable[[str, str], dict[str, Any]]) -> dict[str, Any]:
+        """Runs a job on a location and a file for --into, unless the txn is committed. Returns a report."""
+        with self._before_the_job():
+            self.target.refresh()
+            if earlier := self._earlier():
+                if missing := self._missing(self._live_files()):
+                    raise Refused(f"{min(missing)} is committed, and is gone: restore it, or roll the table back")
+                return earlier
+            shape = self.target.shape(self._mode)
+            self._check_not_forgotten()
+            *used, fresh = self._locations()
+        try:
+            with _described(shape) as into:
+                report, files = self._finish(lambda location: _see_through(job, location, into), used[-1:], fresh, shape)
+            return self._commit(files, shape) or report
+        except _Vacuumed:
+            raise
+        except self._failures as error:
+            return self._after(error)
+
+    @contextmanager
+    def _before_the_job(self) -> Iterator[None]:
+        try:
+            yield
+        except Error:
+            raise
+        except self.target.errors as error:
+            raise unreadable(f"cannot load {self.target.name}", error) from error
+
+    def _after(self, error: Exception) -> dict[str, Any]:
+        """Raises, unless the txn is committed all the same: an answer was lost, or another caller has made the commit."""
+        try:
+            self.target.refresh()
+            if earlier := self._earlier():
+                return earlier
+        except self._failures:
+            pass
+        if isinstance(error, Error):
+            raise error
+        advice = "look at the table before you call again" if self._txn is None else "the same call makes sure"
+        raise Failed(f"the commit to {self.target.name} may not have been made, and {advice}: {error}") from error
+
+    def _earlier(self) -> dict[str, Any] | None:
+        if self._txn is None or (rows := self.target.rows_of(self._txn)) is None:
+            return None
+        changed_nothing = rows == 0 and self._mode != "overwrite"
+        if not (changed_nothing or self._live_files() or self.target.still_holds(self._txn)):
+            raise Refused(
+                f"{self.target.name} has been rolled back since the txn {self._txn!r} was committed, "
+                f"or has rewritten its files and cleared the history that would tell: {LOOK_FOR_ROWS}"
+            )
+        self.target.show()
+        return {"status": "succeeded", "rows_out": rows, "already_committed": True}
+
+    def _check_not_forgotten(self) -> None:
+        if self.target.drops_old_records() and _exists(f"{self._old_prefix}0"):
+            raise Refused(
+                f"an earlier release may have committed the txn {self._txn!r}, and {self.target.name} lets that record expire: "
+                + LOOK_FOR_ROWS
+            )
+
+    def _locations(self) -> list[str]:
+        """Returns those that calls with this txn have used, and one more."""
+        if not _exists(self.target.log()):
+            raise Refused(f"{self.target.log()} is not found with the usual AWS settings, which the workers write with")
+        locations = [f"{self._prefix}0"]
+        while _exists(locations[-1]):
+            locations.append(f"{self._prefix}{len(locations)}")
+        return locations
+
+    def _finish(
+        self, job: Callable[[str], dict[str, Any]], used: Sequence[str], fresh: str, shape: Shape
+    ) -> tuple[dict[str, Any], list[Written]]:
+        """Resumes the job in a used location, unless that has another job, or a vacuum may have come for its files."""
+        for location in used:
+            if _output_files.oldest(location) > time.time() - RESUME_SECONDS and not _output_files.has_lost_files(location):
+                try:
+                    return job(location), _output_files.read(location, shape.columns)
+                except Refused:  # If the location is not the cause, it is refused again.
+                    pass
+        for _ in range(LOCATION_TRIES):
+            try:
+                return job(fresh), _output_files.read(fresh, shape.columns)
+            except Refused as refusal:
+                if "location, or give --overwrite" not in str(refusal):  # internal/location says so of another job's.
+                    raise
+            fresh = self._locations()[-1]
+        raise Failed(f"other callers with this txn came first {LOCATION_TRIES} times, so nothing was committed")
+
+    def _commit(self, files: Sequence[Written], shape: Shape) -> dict[str, Any] | None:
+        """Returns a report if another call has made the commit."""
+        target, urls = self.target, [file.url for file in files]
+        for tries in range(COMMIT_TRIES):
+            target.refresh()
+            if earlier := self._earlier():
+                return earlier
+            if tries and self._txn is None and self._live_files():  # The commit was sent twice, and came before itself.
+                break
+            if target.shape(self._mode) != shape:
+                raise Failed(f"the columns or partitions of {target.name} changed during the job, so nothing was committed")
+            self._reading.check_unchanged()
+            if missing := self._missing(urls):
+                raise Failed(f"{min(missing)} is gone, as after a vacuum, so nothing was committed: call again")
+            before = target.version()
+            try:
+                target.commit(files, self._mode, self._txn, self._reading.has_its_rows)
+                break
+            except Conflict:
+                time.sleep(random.uniform(0, min(0.01 * 2**tries, LONGEST_PAUSE_SECONDS)))
+        else:
+            raise Failed(f"other writers to {target.name} came first {COMMIT_TRIES} times, so nothing was committed")
+        self._undo_if_vacuumed(urls, before)
+        target.show()
+        return None
+
+    def _undo_if_vacuumed(self, urls: Sequence[str], before: object) -> None:
+        """A table that names a missing file cannot be read at all."""
+        missing = self._missing(urls)
+        self.target.refresh()  # A later commit may have replaced them.
+        if missing and missing.intersection(self.target.files()):
+            state = "cannot be read until it is rolled back or repaired"
+            with suppress(*self._failures):
+                state = "has been rolled back" if self.target.undo(before) else state
+            raise _Vacuumed(
+                f"{min(missing)} was removed during the commit, so {self.target.name} {state}: "
+                "have its vacuum spare new files for longer, and give a new txn"
+            )
+
+
+def _prefix(target: Target, key: str) -> str:
+    """Returns a location without its number. The command knows such names, and never overwrites them."""
+    return f"{target.root}/lockstep-{hashlib.sha256(key.encode()).hexdigest()[:32]}-"
+
+
+def _see_through(job: Callable[[str, str], dict[str, Any]], location: str, into: str) -> dict[str, Any]:
+    """Runs a job. If another caller takes it over, waits for that, and then has the command report the job or resume it."""
+    for seconds in WAITS_FOR_ANOTHER_CALLER:
+        try:
+            return job(location, into)
+        except Failed as error:
+            if "has taken the job over" not in str(error):  # errTakenOver in internal/platform/submit
+                raise
+        for _ in range(seconds):
+            if _exists(f"{location}/_SUCCESS"):
+                break
+            time.sleep(1)
+    return job(location, into)
+
+
+def _exists(url: str) -> bool:
+    filesystem, path = _files.locate(url)
+    return bool(filesystem.get_file_info(path).type != pyarrow.fs.FileType.NotFound)
+
+
+@contextmanager
+def _described(shape: Shape) -> Iterator[str]:
+    with tempfile.NamedTemporaryFile("w", prefix="lockstep-") as file:
+        json.dump(asdict(shape), file)
+        file.flush()
+        yield file.name

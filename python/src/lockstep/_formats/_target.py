@@ -1,0 +1,86 @@
+"""What a commit needs of a table format. Delta and Iceberg each implement it."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias
+
+if TYPE_CHECKING:  # Every program imports this module for Mode, and pyarrow is slow to import.
+    import pyarrow.dataset
+
+    from lockstep._formats._output_files import Column, Written
+
+Mode: TypeAlias = Literal["append", "overwrite", "replace-partitions"]
+
+
+@dataclass(frozen=True)
+class Partition:
+    column: str
+    transform: str = "identity"
+    by: int = 0
+
+
+@dataclass(frozen=True)
+class Shape:
+    """What the workers must know of a table. internal/data/fit reads it."""
+
+    columns: Sequence[Column]
+    partitions: Sequence[Partition]
+
+
+class Conflict(Exception):
+    """Another writer's commit came first."""
+
+
+class Target(Protocol):
+    """A table at one version, which only `refresh` changes."""
+
+    name: str
+    #: The directory for its files.
+    root: str
+    #: What no other table has, not even one in the same directory.
+    identity: str
+    #: What its library raises.
+    errors: tuple[type[Exception], ...]
+
+    def refresh(self) -> None: ...
+
+    def version(self) -> object: ...
+
+    def version_read(self, table: object) -> object:
+        """Returns the version at which an input reads this table, or None if it is another."""
+
+    def log(self) -> str:
+        """Returns the URL of something that shows the table to be there."""
+
+    def shape(self, mode: Mode) -> Shape:
+        """Raises Refused if the table cannot be written so."""
+
+    def rows_of(self, txn: str) -> int | None:
+        """Returns None unless the table has a record of the txn. That outlives a rollback."""
+
+    def drops_old_records(self) -> bool:
+        """Reports whether the record of a txn that release 08eb69c1 committed may have expired."""
+
+    def still_holds(self, txn: str) -> bool:
+        """Reports whether the history shows that the table was never rolled back to before a recorded txn.
+
+        History expires. So each commit notes how far back it knows of no rollback, and takes over the note of the one before.
+        """
+
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, has_its_rows: bool) -> None:
+        """Raises Conflict if another commit since this version matters. `has_its_rows` says that the job read this table."""
+
+    def undo(self, before: Any) -> bool:
+        """Rolls the table back to a version, unless more than one commit has come since."""
+
+    def show(self) -> None:
+        """Brings the caller's own object up to date."""
+
+    def files(self) -> list[str]: ...
+
+    def has_deleted_rows(self, urls: Iterable[str]) -> bool:
+        """Reports whether the table may have deleted rows of some live files."""
+
+    def dataset(self, urls: Sequence[str]) -> pyarrow.dataset.Dataset: ...

@@ -1,0 +1,1 @@
+"""Runs a program's steps, beside a worker of the command. internal/python is the other side."""
