@@ -294,6 +294,13 @@ func (tb *table) compareAggregate(t *testing.T, text, arg string, a *expr.Aggreg
 		near = fmt.Sprintf("coalesce(isfinite(theirs) AND abs(v - theirs) <= %[3]g * (SELECT max(abs(%[1]s)) FROM t WHERE id %% %[2]d = g AND isfinite(%[1]s)), false)",
 			arg, groups, 1e-13*float64(tb.batch.Rows())/tableRows)
 	}
+	if strings.Contains("var_samp var_pop stddev_samp stddev_pop covar_samp covar_pop corr regr_slope ", string(a.Op)+" ") { // DuckDB rounds at each row.
+		near = "coalesce(abs(v - theirs) <= 1e-9 * greatest(abs(theirs), 1e-3) OR NOT (isfinite(v) OR isfinite(theirs)), false)"
+	}
+	if a.Op == "median" || a.Op == "quantile_cont" { // Between two long numbers or times, DuckDB's doubles may give one that is outside them.
+		number := map[bool]string{false: "%s::DOUBLE", true: "epoch(%s)"}[a.Type.Kind >= expr.Date]
+		near = strings.ReplaceAll("coalesce(abs(# - "+fmt.Sprintf(number, "v")+") <= 3e-16 * abs(#), false)", "#", fmt.Sprintf(number, "theirs"))
+	}
 	ct.Check(t, tb.db.QueryRow(fmt.Sprintf(`SELECT coalesce(min(concat('got ', v, ', and DuckDB ', theirs)), '')
 		FROM (SELECT v::VARCHAR AS v, theirs::VARCHAR AS theirs FROM (%s) FULL JOIN %s ON g = file_row_number WHERE v IS DISTINCT FROM theirs AND NOT %s)`,
 		query, tb.save(t, schema, result), near)).Scan(&difference))

@@ -58,7 +58,12 @@ var calls = map[expr.Op]string{
 	"strptime":     "@($p, '%Y-%m-%d');@($p, '%c');@($p, '%x %X.%f');@($p, '%xT%T%z');@($p, '%d/%m/%y');@($p, '%a %b %-d %I:%M %p');@($p, '%B');@($p, '%Y%m%d');@($p, '%S.%g')",
 	"try_strptime": "@($p, '%Y-%m-%d');@($s, '%c')",
 
-	"count": "@($x);count(*)", "sum": "@($n);@($b)", "avg": "@($n)", "min": "@($x)", "max": "@($x)",
+	"count": "@($x);count(*)", "sum": "@($n);@($b)", "avg": "@($n)", "min": "@($x)", "max": "@($x)", "count_if": "@($b)", "bool_and": "@($b)", "bool_or": "@($b)",
+	"var_samp": "@($m);@(c15)", "var_pop": "@($m);@(c15)", "stddev_samp": "@($m)", "stddev_pop": "@($m)", "covar_samp": "@($m, hash % 10);@(id, $m)", "covar_pop": "@($m, hash % 10);@(id, $m)", "corr": "@($m, hash % 10);@(id, $m)", "regr_slope": "@($m, hash % 10);@(id, $m)",
+	"median": "@($x)", "quantile_cont": "@($n, 0.3);@($t, 0.77);@($n, 1)", "quantile_disc": "@($x, 0.5);@(id, 0.07);@(id, 0.29);@(id, 0);@($n, 1e0)",
+	"any_value": "@($x ORDER BY id % 5, id DESC);@(id ORDER BY $x NULLS FIRST, id)", "first": "@($x ORDER BY -id);@(id ORDER BY $x DESC, id ASC)", "last": "@($x ORDER BY id);@(id ORDER BY $x, id)",
+	"arg_min": "@($x, hash);@($x, nullif(id, 0))", "arg_max": "@($x, hash) FILTER (WHERE id < 500)",
+	"list": "@($x ORDER BY id);@(id ORDER BY $x DESC NULLS FIRST, id)", "string_agg": "@($x ORDER BY id DESC);@($s, '' ORDER BY $s, id);@($k, ', ' ORDER BY id)",
 }
 
 // classes says which of edgeColumns each letter stands for.
@@ -67,6 +72,8 @@ var classes = map[byte]func(t expr.Type, column int) bool{
 	'b': ofKinds(expr.Boolean, expr.Boolean), 'n': ofKinds(expr.TinyInt, expr.Double), 'i': ofKinds(expr.TinyInt, expr.UBigInt),
 	's': ofKinds(expr.Varchar, expr.Varchar), 't': ofKinds(expr.Date, expr.Time), 'l': ofKinds(expr.List, expr.List),
 	'k': func(_ expr.Type, column int) bool { return column == 3 }, // small integers
+	// Numbers that a double holds, with their squares. DuckDB's variances of others are mostly the errors of rounding.
+	'm': func(_ expr.Type, column int) bool { return slices.Contains([]int{1, 3, 4, 7, 10, 13, 17}, column) },
 	'f': special(0), 'e': special(1), 'r': special(2), 'p': special(3),
 }
 
@@ -111,7 +118,7 @@ func edgeTable(t *testing.T) *table {
 		}
 	}
 	tb := &table{db: openDuck(t), dir: t.TempDir()}
-	tb.load(t, fmt.Sprintf("SELECT %s, id FROM range(%d) _(id)", strings.Join(selected, ", "), side*side), func(b *columnar.Batch) { tb.batch = b })
+	tb.load(t, fmt.Sprintf("SELECT %s, hash(id) AS hash, id FROM range(%d) _(id)", strings.Join(selected, ", "), side*side), func(b *columnar.Batch) { tb.batch = b })
 	run(t, tb.db, "PRAGMA disable_optimizer")
 	return tb
 }

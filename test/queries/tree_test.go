@@ -130,14 +130,21 @@ func guarded(node sql.Node, where *expr.Expr) sql.Node {
 func commas(all []string) string { return strings.Join(all, ", ") }
 
 func callOf(c sql.Call) string {
-	arg, filter := "*", ""
-	if len(c.Args) > 0 {
-		arg = map[bool]string{true: "DISTINCT "}[c.Distinct] + commas(valuesOf(c.Args))
+	args, order, filter := commas(valuesOf(c.Args)), "", ""
+	if c.Parameter != nil && c.Op != "median" {
+		args += ", " + valueOf(c.Parameter)
+	}
+	keys := c.Order
+	for i := 0; c.Sorts() && i < len(c.Args); i++ {
+		keys = append(slices.Clip(keys), expr.SortKey{Value: c.Args[i]})
+	}
+	for i, k := range keys {
+		order += []string{" ORDER BY ", ", "}[min(i, 1)] + valueOf(k.Value) + map[bool]string{true: " DESC"}[k.Descending] + map[bool]string{true: " NULLS FIRST"}[k.NullsFirst]
 	}
 	if c.Filter != nil {
 		filter = " FILTER (WHERE " + valueOf(c.Filter) + ")"
 	}
-	return fmt.Sprintf("%s(%s)%s", c.Op, arg, filter)
+	return fmt.Sprintf("%s(%s%s%s)%s", c.Op, map[bool]string{true: "DISTINCT "}[c.Distinct], args, order, filter)
 }
 
 func valuesOf(all []*expr.Expr) (values []string) {

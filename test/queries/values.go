@@ -58,11 +58,13 @@ var anyClass = []string{
 	"CASE WHEN $b THEN $x END", "CASE WHEN $b THEN $x WHEN $b THEN NULL ELSE $x END", "CASE $i WHEN 1 THEN $x WHEN $i THEN $x ELSE $x END",
 }
 
+// In these, # and a letter stand for the same value each time, so that no tie is left.
 var aggregates = map[class][]string{
-	integer: {"count(*)", "COUNT($x)", "count(DISTINCT $x)", "sum($i)", "min($i)", "max($i)"},
-	number:  {"sum($n)", "avg($n)", "AVG($i)", "max($n)"},
-	text:    {"min($s)"},
-	date:    {"max($d)"},
+	integer: {"count(*)", "COUNT($x)", "count(DISTINCT $x)", "sum($i)", "min($i)", "max($i)",
+		"sum(DISTINCT $i)", "count_if($b)", "bool_or($b)::INT", "quantile_disc($i, 0.3)", "len(list($x ORDER BY $i + 1))", "len(array_agg(DISTINCT $x))", "arg_max(#i, #i)"},
+	number: {"sum($n)", "avg($n)", "AVG($i)", "max($n)", "median($i)", "quantile_cont($n::DOUBLE, 0.25)", "round(var_pop($i % 7), 5)"},
+	text:   {"min($s)", "string_agg(#s, '+' ORDER BY lower(#s) DESC, #s || '')", "string_agg(DISTINCT #s ORDER BY #s || '')", "median($s)"},
+	date:   {"max($d)", "last(#d ORDER BY #d + 1)"},
 }
 
 func (g *Generator) class() class {
@@ -127,6 +129,7 @@ func (g *Generator) condition(from []value) string {
 func (g *Generator) aggregate(from []value) value {
 	c := pick(g, integer, integer, integer, number, number, text, date)
 	call := g.fill(pick(g, aggregates[c]...), g.class(), from, g.IntN(2))
+	call = strings.ReplaceAll(call, "#"+string(c), g.operand(c, from, g.IntN(2)))
 	if g.oneIn(4) {
 		call += " FILTER (WHERE " + g.condition(from) + ")"
 	}

@@ -13,35 +13,53 @@ import (
 )
 
 func basicAggregates() []aggregate {
+	ofBooleans := func(result Kind) func(*Aggregate) error {
+		return func(a *Aggregate) (err error) {
+			if a.Type.Kind = result; castCost(a.Args[0], Boolean) == never {
+				return errTypes
+			}
+			a.Args[0], err = Condition(a.Args[0])
+			return err
+		}
+	}
 	return []aggregate{
 		{
-			Entry: Entry{Name: "count", Usage: "count(x)", About: "The rows in which it is not NULL. `count(*)` counts all", Meaning: Ignores},
-			bind:  func(a *Aggregate) bool { a.Type.Kind = BigInt; return len(a.Args) <= 1 },
+			Entry:  Entry{Name: "count", Usage: "count(x)", About: "The rows in which it is not NULL. `count(*)` counts all", Meaning: Ignores},
+			values: 1, bind: func(a *Aggregate) error { a.Type.Kind = BigInt; return nil },
 			start: func(a *Aggregate) (accumulator, Type) { return new(counts), a.Type }, states: "count", size: FixedState, rollup: "sum", counts: true,
 		},
 		{
-			Entry: Entry{Name: "sum", Usage: "sum(x)", Meaning: KeepsUnit},
-			bind:  bindSum, start: summing(false), states: "sum", size: FixedState, rollup: "sum",
+			Entry:  Entry{Name: "count_if", Aliases: []Op{"countif"}, Usage: "count_if(condition)", Meaning: Ignores},
+			values: 1, bind: ofBooleans(HugeInt), start: summing(false), states: "sum", size: FixedState, rollup: "sum",
 		},
 		{
-			Entry: Entry{Name: "avg", Usage: "avg(x)", Meaning: KeepsUnit},
-			bind:  bindAverage, start: summing(true), states: "sum", size: FixedState,
+			Entry:  Entry{Name: "sum", Usage: "sum(x)", Meaning: KeepsUnit},
+			values: 1, bind: bindSum, start: summing(false), states: "sum", size: FixedState, rollup: "sum",
 		},
 		{
-			Entry: Entry{Name: "min", Usage: "min(x)", Meaning: PicksExtreme},
-			bind:  bindExtreme, start: keeping(-1), states: "min", size: OneRowState, rollup: "min",
+			Entry:  Entry{Name: "avg", Aliases: []Op{"mean"}, Usage: "avg(x)", Meaning: KeepsUnit},
+			values: 1, bind: bindAverage, start: summing(true), states: "sum", size: FixedState,
 		},
 		{
-			Entry: Entry{Name: "max", Usage: "max(x)", Meaning: PicksExtreme},
-			bind:  bindExtreme, start: keeping(1), states: "max", size: OneRowState, rollup: "max",
+			Entry:  Entry{Name: "min", Usage: "min(x)", Meaning: PicksExtreme},
+			values: 1, bind: bindExtreme, start: keeping(-1), states: "min", size: OneRowState, rollup: "min",
+		},
+		{
+			Entry:  Entry{Name: "max", Usage: "max(x)", Meaning: PicksExtreme},
+			values: 1, bind: bindExtreme, start: keeping(1), states: "max", size: OneRowState, rollup: "max",
+		},
+		{
+			Entry:  Entry{Name: "bool_and", Usage: "bool_and(condition)", Meaning: Ignores},
+			values: 1, bind: ofBooleans(Boolean), start: keeping(-1), states: "min", size: OneRowState, rollup: "bool_and",
+		},
+		{
+			Entry:  Entry{Name: "bool_or", Usage: "bool_or(condition)", Meaning: Ignores},
+			values: 1, bind: ofBooleans(Boolean), start: keeping(1), states: "max", size: OneRowState, rollup: "bool_or",
 		},
 	}
 }
 
-func bindSum(a *Aggregate) bool {
-	if len(a.Args) != 1 {
-		return false
-	}
+func bindSum(a *Aggregate) error {
 	switch t := a.Args[0].Type; {
 	case t.Kind.isFloat():
 		a.Type.Kind = Double
@@ -49,13 +67,17 @@ func bindSum(a *Aggregate) bool {
 		a.Type = decimal(mostDigits, t.Scale)
 	case t.Kind < Decimal:
 		a.Type.Kind = HugeInt
+	default:
+		return errTypes
 	}
-	return a.Type.Kind != Null
+	return nil
 }
 
-func bindAverage(a *Aggregate) bool {
-	a.Type.Kind = Double
-	return len(a.Args) == 1 && (a.Args[0].Type.Kind.isNumber() || isUntyped(a.Args[0]))
+func bindAverage(a *Aggregate) error {
+	if a.Type.Kind = Double; !a.Args[0].Type.Kind.isNumber() && !isUntyped(a.Args[0]) {
+		return errTypes
+	}
+	return nil
 }
 
 func summing(average bool) func(*Aggregate) (accumulator, Type) {
@@ -68,12 +90,11 @@ func summing(average bool) func(*Aggregate) (accumulator, Type) {
 	}
 }
 
-func bindExtreme(a *Aggregate) bool {
-	if len(a.Args) != 1 {
-		return false
+func bindExtreme(a *Aggregate) error {
+	if a.Type = a.Args[0].Type; !a.Type.Ordered() {
+		return errTypes
 	}
-	a.Type = a.Args[0].Type
-	return a.Type.Ordered()
+	return nil
 }
 
 // keeping starts min for -1, and max for 1.

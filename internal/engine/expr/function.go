@@ -36,6 +36,8 @@ const (
 	Multiplies     // a duration by a number
 	Divides        // a duration by a number or by another
 	KeepsUnit      // of its first operand, as abs and avg do
+	Interpolates   // KeepsUnit for numbers and times, and PicksExtreme for the rest
+	Collects       // into a list, whose elements have no meaning
 )
 
 // A function is all that is known of one operation on rows. There are no defaults: define refuses an entry that leaves something unsaid.
@@ -121,7 +123,7 @@ func init() {
 	define("Strings", stringFunctions(), characterFunctions())
 	define("Patterns", patternFunctions())
 	define("Dates and times", calendarFunctions(), timeFormatFunctions())
-	defineAggregates("Aggregates", basicAggregates())
+	defineAggregates("Aggregates", basicAggregates(), momentAggregates(), quantileAggregates(), pickingAggregates(), collectingAggregates())
 }
 
 func define(title string, lists ...[]function) {

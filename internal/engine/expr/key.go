@@ -33,18 +33,8 @@ func appendKey(dst []byte, v *vector, i int) []byte {
 		return binary.BigEndian.AppendUint64(append(dst, keyValue), uint64(comparisonKey(v.floats()[i]))^1<<63)
 	case v.kind.isBytes():
 		return append(appendEscaped(append(dst, keyValue), v.text(i)), keyEnd)
-	case v.kind == Struct:
-		dst = append(dst, keyValue)
-		for _, member := range v.children {
-			dst = appendKey(dst, member, i)
-		}
-		return dst
-	case v.kind == List:
-		dst = append(dst, keyValue)
-		for element := v.starts[i]; element < v.ends[i]; element++ {
-			dst = appendKey(dst, v.children[0], element)
-		}
-		return append(dst, keyEnd)
+	case v.kind.isNested():
+		return appendParts(dst, v, i, appendKey)
 	}
 	x := v.exact(i)
 	sign := uint64(x.high >> 63)
@@ -52,6 +42,20 @@ func appendKey(dst []byte, v *vector, i int) []byte {
 		return appendWord(dst, x.low, sign, 0)
 	}
 	return binary.BigEndian.AppendUint64(appendWord(dst, uint64(x.high), sign, 8), x.low)
+}
+
+// appendParts appends the key of a struct, a list or a map that is not NULL.
+func appendParts(dst []byte, v *vector, i int, appendPart func([]byte, *vector, int) []byte) []byte {
+	if dst = append(dst, keyValue); v.kind == Struct {
+		for _, member := range v.children {
+			dst = appendPart(dst, member, i)
+		}
+		return dst
+	}
+	for element := v.starts[i]; element < v.ends[i]; element++ {
+		dst = appendPart(dst, v.children[0], element)
+	}
+	return append(dst, keyEnd)
 }
 
 // appendWord appends the start of a number's key: all but so many more bytes. Sign is all ones if it is negative.
@@ -119,6 +123,18 @@ type SortKey struct {
 	Descending, NullsFirst bool `json:",omitempty"`
 }
 
+// append is appendKey in the key's direction.
+func (k *SortKey) append(dst []byte, v *vector, i int) []byte {
+	at := len(dst)
+	dst = appendKey(dst, v, i)
+	if null := dst[at] == keyNull; null && k.NullsFirst || !null && k.Descending {
+		for ; at < len(dst); at++ {
+			dst[at] ^= 0xff
+		}
+	}
+	return dst
+}
+
 // Keys has bytes for each of some rows, which compare as an ORDER BY does. None begins with another, unless the two are equal.
 type Keys struct {
 	data []byte
@@ -178,13 +194,7 @@ func (o *Order) Append(dst *Keys, b *columnar.Batch, rows []int32) error {
 		data, ends := mem.Grow(dst.data, (to-from)*len(o.by)*usualBytes), dst.extend(to-from)
 		for i := range ends {
 			for j, v := range o.values {
-				at := len(data)
-				data = appendKey(data, v, i)
-				if null := data[at] == keyNull; null && o.by[j].NullsFirst || !null && o.by[j].Descending {
-					for ; at < len(data); at++ {
-						data[at] ^= 0xff
-					}
-				}
+				data = o.by[j].append(data, v, i)
 			}
 			ends[i] = len(data)
 		}

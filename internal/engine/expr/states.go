@@ -43,14 +43,14 @@ func NewStates(a *Aggregate, input *columnar.Schema) (*States, error) {
 		return nil, err
 	}
 	s.chunks = c.chunks
-	s.arg = c.tuple(a.Args)
+	s.arg = c.tuple(a.tuple())
 	if a.Filter != nil {
 		s.filter = c.condition(a.Filter)
 	}
 	return s, nil
 }
 
-// tuple returns the kernel of an aggregate's arguments: TRUE for none, the value for one, and a struct for several.
+// tuple returns the kernel of an aggregate's arguments and keys: TRUE for none, the value for one, and a struct for several.
 func (c compiler) tuple(args []*Expr) kernel {
 	switch len(args) {
 	case 0:
@@ -82,6 +82,22 @@ func (s *States) Reset() {
 
 // Size returns about the bytes that the states take.
 func (s *States) Size() int { return s.accumulator.size() }
+
+// Largest returns the bytes of the largest state that keeps all its rows. It is 0 for other aggregates.
+func (s *States) Largest() int {
+	if a, ok := s.accumulator.(sharer); ok {
+		return (*a.shared()).largest
+	}
+	return 0
+}
+
+// A sharer is an accumulator that keeps all rows.
+type sharer interface{ shared() **heap }
+
+// Share makes s finish the rows that other has merged. Their aggregates have SameStates, and keep all rows.
+func (s *States) Share(other *States) {
+	*s.accumulator.(sharer).shared() = *other.accumulator.(sharer).shared()
+}
 
 // Update adds row rows[i] of b to group groups[i], for each i that passes the filter.
 func (s *States) Update(b *columnar.Batch, rows, groups []int32) error {

@@ -146,6 +146,11 @@ func (t Type) Ordered() bool {
 	return t.Kind != Interval && t.Kind != Map && t.Kind != Other && !t.Variant && !slices.ContainsFunc(t.Children, func(c Type) bool { return !c.Ordered() })
 }
 
+// IsExact reports whether equal values of the type cannot be told apart, as 0.0 and -0.0 can.
+func (t Type) IsExact() bool {
+	return !t.Kind.isFloat() && !slices.ContainsFunc(t.Children, func(c Type) bool { return !c.IsExact() })
+}
+
 // String spells the type as DuckDB does, but quotes no names.
 func (t Type) String() string {
 	if t.JSON {

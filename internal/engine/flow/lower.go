@@ -55,6 +55,15 @@ func (c *cutter) lowerAggregate(n *Node) {
 		}
 		n.Inputs[0] = &Node{Schema: in.Schema, Size: in.Size, Inputs: []*Node{in}, Sort: order}
 	}
+	for _, call := range n.Aggregate.Calls {
+		if call.StateSize() == expr.AllRowsState { // At most, it keeps all of each row.
+			kept := max(n.Inputs[0].RowBytes, stateBytes)
+			if call.Order == nil && call.Args[0].Type.FitsWord() {
+				kept = stateBytes
+			}
+			size.RowBytes += kept * n.Inputs[0].Rows / max(size.Rows, 1)
+		}
+	}
 	combined := &Node{Schema: schemaOf(append(types, placeType)...).Marshal(), Size: size, Inputs: n.Inputs, Map: &plan.Operator{Combine: n.Aggregate}}
 	n.gather(combined, plan.Operator{Merge: n.Aggregate})
 }

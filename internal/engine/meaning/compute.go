@@ -67,10 +67,15 @@ func compute(f expr.Entry, args []*expr.Expr) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if i := slices.IndexFunc(args, func(arg *expr.Expr) bool { return Of(arg).Collation() != "" }); i >= 0 && e.Type.Kind == expr.Varchar {
-		return with(e, Of(args[i]).Loosened()), nil
+	return made(e, args), nil
+}
+
+// made is computed, but a string also keeps the collation of those that it is made from.
+func made(e *expr.Expr, from []*expr.Expr) *expr.Expr {
+	if i := slices.IndexFunc(from, func(v *expr.Expr) bool { return Of(v).Collation() != "" }); i >= 0 && e.Type.Kind == expr.Varchar {
+		return with(e, Of(from[i]).Loosened())
 	}
-	return computed(e, args...), nil
+	return computed(e, from...)
 }
 
 // besideRecentDates spares a timestamp the change of its calendar, which can fail, if it is only cast and then
@@ -225,34 +230,4 @@ func castBy(build func(*expr.Expr, expr.Type) (*expr.Expr, error), e *expr.Expr,
 // Extract is expr.Extract.
 func Extract(name string, e *expr.Expr) (*expr.Expr, error) {
 	return expr.Extract(name, proleptic(e))
-}
-
-// Aggregate is expr.Aggregate.Bind. The aggregate's value is what result makes of its column.
-func Aggregate(call expr.Aggregate) (a *expr.Aggregate, result func(column *expr.Expr) *expr.Expr, err error) {
-	if a, err = call.Bind(); err != nil {
-		return nil, nil, err
-	}
-	f, _ := expr.AggregateFunction(call.Op)
-	args := call.Args
-	switch f.Meaning {
-	case expr.Ignores:
-		return a, func(e *expr.Expr) *expr.Expr { return e }, nil
-	case expr.PicksExtreme:
-		values, restore, err := extremes(args[:1])
-		if err != nil {
-			return nil, nil, err
-		}
-		call.Args = slices.Concat(values, args[1:])
-		a, err = call.Bind()
-		return a, func(e *expr.Expr) *expr.Expr { return with(restore(e), Of(args[0]).Chosen()) }, err
-	case expr.KeepsUnit:
-		if Of(args[0]).IsCoded() {
-			return nil, nil, coded(Of(args[0]))
-		}
-		if isSpan(args[0]) {
-			return a, func(e *expr.Expr) *expr.Expr { return like(args[0], e) }, nil
-		}
-		return a, func(e *expr.Expr) *expr.Expr { return computed(e, args[0]) }, nil
-	}
-	return nil, nil, untreated(call.Op)
 }

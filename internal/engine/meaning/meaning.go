@@ -8,7 +8,8 @@
 //	unite.go     values that meet, and those that become one column
 //	compare.go   equality and order
 //	stored.go    the comparisons that a filter can make on stored values
-//	compute.go   functions, casts and aggregates
+//	compute.go   functions and casts
+//	aggregate.go aggregates
 //	ratio.go     ratios of durations in different units
 //	output.go    the form in which a result is stored
 package meaning

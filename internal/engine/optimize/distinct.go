@@ -7,7 +7,7 @@ import (
 	"lockstep/internal/engine/sql"
 )
 
-// adoptAggregate leaves no count(DISTINCT). The rows are grouped by the counted value too, and those groups are counted.
+// adoptAggregate leaves no DISTINCT in a call. The rows are grouped by its arguments too, and it is given those groups.
 // Calls that cannot share such a pass each read the input again, and the passes' results are brought together by group.
 func (o *optimizer) adoptAggregate(b *sql.Aggregate) *node {
 	var inputs []*node
@@ -23,15 +23,15 @@ func (o *optimizer) adoptAggregate(b *sql.Aggregate) *node {
 	n := o.group(all, all.made[:len(b.Groups)])
 	values := slices.Clone(n.made)
 	for _, result := range all.made[len(b.Groups):] {
-		values = append(values, o.callOn(n, "max", result)) // It is NULL in all passes but one.
+		values = append(values, o.callOn(n, "any_value", result)) // It is NULL in all passes but one.
 	}
 	return o.extend(n, values, b.Out)
 }
 
 // A pass computes some calls from one reading of the input.
 type pass struct {
-	counted *expr.Expr // by those that are distinct, or nil
-	calls   []int
+	distinct []*expr.Expr // the arguments of those that have DISTINCT, or nil
+	calls    []int
 }
 
 func passesOf(calls []sql.Call) (passes []pass) {
@@ -41,9 +41,9 @@ func passesOf(calls []sql.Call) (passes []pass) {
 			plain.calls = append(plain.calls, i)
 			continue
 		}
-		at := slices.IndexFunc(passes[:min(len(passes), maxScans)], func(p pass) bool { return p.counted.Equal(c.Args[0]) })
+		at := slices.IndexFunc(passes[:min(len(passes), maxScans)], func(p pass) bool { return slices.EqualFunc(p.distinct, c.Distinguished(), (*expr.Expr).Equal) })
 		if at < 0 {
-			at, passes = len(passes), append(passes, pass{counted: c.Args[0]})
+			at, passes = len(passes), append(passes, pass{distinct: c.Distinguished()})
 		}
 		passes[at].calls = append(passes[at].calls, i)
 	}
@@ -54,20 +54,20 @@ func passesOf(calls []sql.Call) (passes []pass) {
 	return passes
 }
 
-// guarded returns the counted value. If that may fail, it is NULL for the rows that pass no call's filter.
-func (p pass) guarded(calls []sql.Call) *expr.Expr {
+// guarded returns one of the distinct values. If that may fail, it is NULL for the rows that pass no call's filter.
+func (p pass) guarded(value *expr.Expr, calls []sql.Call) *expr.Expr {
 	var filters []*expr.Expr
 	for _, c := range pick(calls, p.calls) {
 		if c.Distinct {
 			filters = append(filters, c.Filter)
 		}
 	}
-	if slices.Contains(filters, nil) || !p.counted.MayFail() {
-		return p.counted
+	if slices.Contains(filters, nil) || !value.MayFail() {
+		return value
 	}
 	var branches []*expr.Expr
 	for _, filter := range filters {
-		branches = append(branches, filter, p.counted)
+		branches = append(branches, filter, value)
 	}
 	return must(expr.Case(branches...))
 }
@@ -77,8 +77,8 @@ func (o *optimizer) adoptPass(b *sql.Aggregate, p pass) (n *node, values []*expr
 	n = o.adopt(b.Input, false)
 	groups := o.translateAll(b.Groups)
 	var finer *node
-	if p.counted != nil {
-		finer = o.group(n, append(groups, o.translate(p.guarded(b.Calls))))
+	if p.distinct != nil {
+		finer = o.group(n, append(groups, mapped(p.distinct, func(e *expr.Expr) *expr.Expr { return o.translate(p.guarded(e, b.Calls)) })...))
 		n, groups = finer, finer.made[:len(groups)]
 	}
 	n = o.group(n, groups)
@@ -94,7 +94,9 @@ func (o *optimizer) adoptPass(b *sql.Aggregate, p pass) (n *node, values []*expr
 				passes = o.call(finer, must(expr.NewAggregate("count", nil, o.translate(c.Filter))))
 				passes = must(expr.Call(expr.OpGreater, passes, zero))
 			}
-			results[i] = o.call(n, must(expr.NewAggregate("count", finer.made[len(groups)], passes)))
+			call := c.Rewrite(func(e *expr.Expr) *expr.Expr { return sql.InTermsOf(e, p.distinct, finer.made[len(groups):]) })
+			call.Filter = passes
+			results[i] = o.call(n, call)
 		default:
 			results[i] = o.total(n, c.Aggregate, o.call(finer, c.Rewrite(o.translate)))
 		}

@@ -106,8 +106,3 @@ func (o *optimizer) implied(n *node, e *expr.Expr) *expr.Expr {
 	}
 	return test(expr.OpOr, parts...)
 }
-
-// isExact reports whether equal values of a type cannot be told apart, as 0.0 and -0.0 can.
-func isExact(t expr.Type) bool {
-	return t.Kind != expr.Float && t.Kind != expr.Double && all(t.Children, isExact)
-}

@@ -68,7 +68,7 @@ type Survey func([]*Scan) error
 const (
 	// Copies of conditions are there only for speed, and may have so many terms in all. They could double at each subquery.
 	copiedTerms = 1 << 20
-	// Each count(DISTINCT) may read its input again, and so may those in that input.
+	// Each DISTINCT in an aggregate may read its input again, and so may those in that input.
 	maxScans = 4 * sql.MaxTables
 )
 

@@ -215,7 +215,7 @@ func TestQueriesAtTheLimitsArePlanned(t *testing.T) {
 		})
 	}
 	_, err := tryPlan(t, repeat(40, "SELECT k, j FROM tiny", "SELECT count(DISTINCT k) k, count(DISTINCT j) j FROM (%[1]s)"))
-	if err == nil || !strings.Contains(err.Error(), "count(DISTINCT)") {
+	if err == nil || !strings.Contains(err.Error(), "each DISTINCT in an aggregate") {
 		t.Errorf("2^39 scans are not refused: %v", err)
 	}
 }

@@ -252,7 +252,7 @@ func (o *optimizer) acrossKeys(n *node, side int, below [2][]condition) []condit
 		}
 		own = append(own, condition{test(expr.OpNot, test(expr.OpIsNull, key)), true})
 		other := n.keys[1-side][i]
-		if other.Op != expr.OpColumn || !isExact(key.Type) || key.MayFail() {
+		if other.Op != expr.OpColumn || !key.Type.IsExact() || key.MayFail() {
 			continue
 		}
 		for _, fact := range append(about(other.Index, tested(below[1-side])), o.known(n.inputs[1-side], other.Index)...) {

@@ -154,7 +154,7 @@ func (n *node) mirror() {
 
 func (o *optimizer) adoptScan(b *sql.Scan) *node {
 	if len(o.scans) == maxScans {
-		panic(refusal{fmt.Errorf("the query would read its tables more than %d times, once for each count(DISTINCT): divide it into several", maxScans)})
+		panic(refusal{fmt.Errorf("the query would read its tables more than %d times, once for each DISTINCT in an aggregate: divide it into several", maxScans)})
 	}
 	n := o.maker(scanning)
 	n.scan = &scanned{Scan: Scan{Table: b.Table, Schema: o.schemas[b.Table]}, number: len(o.scans), parts: map[string]*expr.Expr{}}

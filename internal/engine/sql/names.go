@@ -59,17 +59,7 @@ func (s *speller) term(t *term) {
 	case functionTerm:
 		s.write(strings.Replace(identifier(t.text), `"coalesce"`, "COALESCE", 1), "(", t.args, ")")
 	case aggregateTerm:
-		switch {
-		case t.args[0].kind == starTerm:
-			s.write("count_star()")
-		case t.distinct:
-			s.write(t.text, "(DISTINCT ", t.args[0], ")")
-		default:
-			s.write(t.text, "(", t.args[0], ")")
-		}
-		if len(t.args) > 1 {
-			s.write(" FILTER (WHERE ", t.args[1], ")")
-		}
+		s.aggregate(t)
 	case caseTerm:
 		s.write("CASE ")
 		for i := 1; i < len(t.args); i += 2 {
@@ -84,6 +74,24 @@ func (s *speller) term(t *term) {
 		s.write("(", t.args, ").", identifier(t.text))
 	case extractTerm:
 		s.write("date_part(", quote(t.text, "'"), ", ", t.args, ")")
+	}
+}
+
+func (s *speller) aggregate(t *term) {
+	values, keys, filter := t.parts()
+	switch {
+	case len(values) == 0:
+		s.write("count_star(")
+	case t.call.distinct:
+		s.write(identifier(t.text), "(DISTINCT ", values)
+	default:
+		s.write(identifier(t.text), "(", values)
+	}
+	for i, key := range keys {
+		s.write([]string{" ORDER BY ", ", "}[min(i, 1)], key, t.call.order[i].spelled)
+	}
+	if s.write(")"); filter != nil {
+		s.write(" FILTER (WHERE ", filter, ")")
 	}
 }
 

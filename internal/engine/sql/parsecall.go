@@ -103,17 +103,38 @@ func (p *parser) trim(at int) *term {
 	return function(at, name, args...)
 }
 
+// An aggregateCall says how an aggregate was written. The arguments of its term are its values, then the keys of its ORDER BY, and then any filter.
+type aggregateCall struct {
+	distinct bool
+	values   int
+	order    []orderItem // without their values
+}
+
+// parts returns a call's arguments.
+func (t term) parts() (values, keys []*term, filter *term) {
+	values, keys = t.args[:t.call.values], t.args[t.call.values:]
+	if n := len(t.call.order); len(keys) > n {
+		return values, keys[:n], keys[n]
+	}
+	return values, keys, nil
+}
+
 func (p *parser) aggregate(t term) *term {
 	p.expect("(")
-	args := []*term{{kind: starTerm, at: p.peek().at}}
-	if t.kind, t.distinct = aggregateTerm, p.skip("distinct"); t.distinct && t.text != "count" {
-		refuse(args[0].at, "DISTINCT is supported only in count")
+	var args []*term
+	t.kind, t.call = aggregateTerm, &aggregateCall{distinct: !p.skip("all") && p.skip("distinct")}
+	if t.text != "count" || t.call.distinct || !p.accept("*") && p.peek().key != ")" {
+		args = p.expressions()
 	}
-	if t.text != "count" || t.distinct || !p.accept("*") {
-		args[0] = p.expression()
+	if t.call.values = len(args); args != nil && p.accept("order by") {
+		t.call.order = list(p, p.orderItem)
+	}
+	for i, item := range t.call.order {
+		args, t.call.order[i].value = append(args, item.value), nil
 	}
 	p.expect(")")
-	if p.skip("filter ( where") {
+	if p.skip("filter (") {
+		p.skip("where")
 		args = append(args, p.expression())
 		p.expect(")")
 	}

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -133,11 +134,18 @@ func (p *parser) selectItem() selectItem {
 
 func (p *parser) orderItem() orderItem {
 	item := orderItem{value: p.expression()}
-	item.descending = !p.accept("asc") && p.accept("desc")
-	if p.accept("nulls") && !p.accept("last") {
-		p.expect("first")
-		item.nullsFirst = true
+	for _, choices := range [][]string{{"asc", "desc"}, {"nulls"}} {
+		if i := slices.IndexFunc(choices, p.accept); i >= 0 {
+			item.spelled += " " + strings.ToUpper(choices[i])
+		}
 	}
+	if strings.HasSuffix(item.spelled, "NULLS") {
+		item.spelled += " " + strings.ToUpper(p.peek().key)
+		if item.nullsFirst = !p.accept("last"); item.nullsFirst {
+			p.expect("first")
+		}
+	}
+	item.descending = strings.HasPrefix(item.spelled, " DESC")
 	return item
 }
 

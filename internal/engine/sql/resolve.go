@@ -2,6 +2,7 @@ package sql
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,7 +24,10 @@ type resolver struct {
 // resolved returns t over arguments that are resolved.
 func (b *binder) resolved(t term, args ...*term) *term {
 	t.hasColumn = t.kind == columnTerm
-	key := binary.AppendUvarint(strconv.AppendBool([]byte{byte(t.kind)}, t.distinct), uint64(len(args)))
+	key := binary.AppendUvarint([]byte{byte(t.kind)}, uint64(len(args)))
+	if t.call != nil {
+		key = fmt.Append(key, *t.call)
+	}
 	if t.kind == columnTerm {
 		key = binary.AppendUvarint(key, uint64(t.value.Index))
 	}

@@ -43,6 +43,7 @@ type selectItem struct {
 type orderItem struct {
 	value                  *term
 	descending, nullsFirst bool
+	spelled                string // the words after the value, as they are in the name of a column
 }
 
 // A source is a named table, a subquery or a join.
@@ -71,7 +72,7 @@ const (
 	intervalTerm                  // text
 	operatorTerm                  // text is its expr.Op, or one of negations
 	functionTerm                  // text
-	aggregateTerm                 // text. Its arguments are a value or a star, and any filter
+	aggregateTerm                 // text and call
 	caseTerm                      // as expr.Case takes them, with the ELSE
 	castTerm                      // to
 	tryCastTerm                   // to
@@ -86,15 +87,15 @@ const notLike, notILike, isNotNull, notDistinct expr.Op = "not like", "not ilike
 
 // A term is an expression that has no type yet. It is never changed, and may be an argument of several others.
 type term struct {
-	kind     termKind
-	distinct bool // of an aggregate
-	at       int
-	text     string
-	spelled  string // an interval or a cast's type, as it is in the name of a column
-	path     []string
-	args     []*term
-	to       *expr.Type
-	query    *query
+	kind    termKind
+	call    *aggregateCall
+	at      int
+	text    string
+	spelled string // an interval or a cast's type, as it is in the name of a column
+	path    []string
+	args    []*term
+	to      *expr.Type
+	query   *query
 
 	below, depth  int // how many terms are below it once it is written out, and how far
 	hasAggregates bool

@@ -74,7 +74,18 @@ type Aggregate struct {
 // A Call is one use of an aggregate function.
 type Call struct {
 	*expr.Aggregate
-	Distinct bool // only for count
+	// Distinct says that it takes each value of its Args once. The keys of its Order then read only those.
+	Distinct bool
+}
+
+// InTermsOf returns e with each of some values replaced by another.
+func InTermsOf(e *expr.Expr, values, others []*expr.Expr) *expr.Expr {
+	return e.Rewrite(func(e *expr.Expr) *expr.Expr {
+		if i := slices.IndexFunc(values, e.Equal); i >= 0 {
+			return others[i]
+		}
+		return nil
+	})
 }
 
 // Distinct keeps one of each set of equal rows.

@@ -13,10 +13,12 @@ type grouping struct {
 	groups, groupsOut []*expr.Expr
 	calls             []Call
 	callsOut          []*expr.Expr
+	// unordered is the place of a list or the like that has no ORDER BY, or 0.
+	unordered int
 }
 
 func (g *grouping) over(input Node) Node {
-	return &Aggregate{input, g.groups, g.calls, slices.Concat(g.groupsOut, g.callsOut)}
+	return &Aggregate{input, g.groups, g.aligned(input), slices.Concat(g.groupsOut, g.callsOut)}
 }
 
 // groupType returns the type of a value that stands for all that equal it.
@@ -48,28 +50,6 @@ func (b *binder) add(g *grouping, call Call) *expr.Expr {
 	c := b.newColumn(call.Type)
 	g.calls, g.callsOut = append(g.calls, call), append(g.callsOut, c)
 	return c
-}
-
-// addCall returns the value of an aggregate.
-func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
-	written := expr.Aggregate{Op: expr.Op(t.text)}
-	if t.args[0].kind != starTerm {
-		written.Args = append(written.Args, b.typed(t.args[0], nil))
-	}
-	if len(t.args) > 1 {
-		written.Filter = b.typed(t.args[1], nil)
-	}
-	if t.distinct {
-		written.Args[0] = groupKey(t.at, written.Args[0])
-	}
-	a, result, err := meaning.Aggregate(written)
-	check(t.at, err)
-	value := result(b.add(g, Call{a, t.distinct}))
-	if a.Filter != nil || g.groups == nil { // It may be of no rows.
-		value = meaning.Padded(value)
-	}
-	g.columns[t.shape] = value
-	return value
 }
 
 // typed returns the expression of a resolved term. It reads the columns of a grouping, unless that is nil.

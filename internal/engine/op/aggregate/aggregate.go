@@ -4,6 +4,7 @@ package aggregate
 
 import (
 	"fmt"
+	"slices"
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
@@ -17,6 +18,21 @@ type half struct {
 	*plan.Aggregate
 	in, out *columnar.Schema
 	sizes   *plan.Sizes
+	// first has, for each call, the first that has the same states.
+	first []int
+}
+
+func newHalf(a *plan.Aggregate, in, out *columnar.Schema, z *plan.Sizes) half {
+	h := half{Aggregate: a, in: in, out: out, sizes: z}
+	for _, call := range a.Calls {
+		h.first = append(h.first, slices.IndexFunc(a.Calls, call.SameStates))
+	}
+	return h
+}
+
+// borrows reports whether a call finishes the rows that an earlier one has kept, as the quantiles of one value do. Its own states are NULL.
+func (h *half) borrows(call int) bool {
+	return h.first[call] != call && h.Calls[call].StateSize() == expr.AllRowsState
 }
 
 // checkPartial checks the schema of the rows that pass between the halves.

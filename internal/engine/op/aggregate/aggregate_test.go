@@ -203,7 +203,7 @@ func TestCombineKeepsToItsRoomIfEachRowOfABatchBeginsAGroupOfManySums(t *testing
 		a.Calls = append(a.Calls, optest.Must(expr.NewAggregate("sum", more, nil)))
 	}
 	combine, _ := halves(a, room)
-	c, most := &combiner{table: optest.Must(combine.newTable(a.Groups, schema)), room: room, first: combine.first, read: schema.LeavesOf(nil), wanted: []int{0}}, 0
+	c, most := &combiner{table: optest.Must(combine.newTable(a.Groups, schema)), room: room, read: schema.LeavesOf(nil), wanted: []int{0}}, 0
 	c.to = &stream.Out{To: op.Consumer{Take: func(op.Batch) error {
 		most = max(most, c.size())
 		return nil

@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/stream"
 	"lockstep/internal/engine/plan"
@@ -23,20 +24,18 @@ const (
 	smallTurns = 256
 )
 
+// largestState is the size at which the rows that a group keeps are sent on. Holding more saves nothing, and would make a row that is too large to travel.
+const largestState = 64 * plan.KiB
+
 // A Combine is a plan.Operator's. Goroutines may share it.
 type Combine struct {
 	half
 	room int
-	// first has, for each call, the first that has the same states. Only that one's are kept.
-	first []int
 }
 
 // NewCombine returns one in which each consumer holds about room bytes of groups at most.
 func NewCombine(a *plan.Aggregate, in, out *columnar.Schema, z *plan.Sizes, room int) (*Combine, error) {
-	c := &Combine{half: half{a, in, out, z}, room: room}
-	for _, call := range a.Calls {
-		c.first = append(c.first, slices.IndexFunc(a.Calls, call.SameStates))
-	}
+	c := &Combine{half: newHalf(a, in, out, z), room: room}
 	return c, c.checkPartial(out)
 }
 
@@ -57,7 +56,7 @@ func (c *Combine) Of(in op.Rows) op.Rows {
 	return stream.Of(in, c.out, func(want op.Want) stream.Reading {
 		return stream.Reading{Fields: inputs.Fields, Start: func(out *stream.Out) (stream.Worker, error) {
 			t, err := c.newTable(c.Groups, c.in)
-			w := &combiner{table: t, room: c.room, first: c.first, read: c.in.LeavesOf(inputs.Fields), wanted: c.out.LeavesOf(want.Fields), to: out}
+			w := &combiner{table: t, room: c.room, read: c.in.LeavesOf(inputs.Fields), wanted: c.out.LeavesOf(want.Fields), to: out}
 			return stream.Worker{Take: w.take, Flush: w.flush}, err
 		}}
 	})
@@ -67,7 +66,6 @@ func (c *Combine) Of(in op.Rows) op.Rows {
 type combiner struct {
 	*table
 	room         int
-	first        []int
 	read, wanted []int // leaves
 	to           *stream.Out
 
@@ -107,6 +105,7 @@ func (c *combiner) takeSome(in op.Batch, rows []int32) error {
 		}
 	}
 	switch n := c.groups.Len(); {
+	case slices.ContainsFunc(c.states, func(s *expr.States) bool { return s.Largest() >= largestState }):
 	case c.small > 0 && n >= smallGroups:
 		c.small--
 	case n >= trialGroups && c.distant*worthwhile < n*min(n/trialGroups, worthwhile):
@@ -124,7 +123,9 @@ func (c *combiner) flush() error {
 
 func (c *combiner) fill(groups []int32) error {
 	for call, first := range c.first {
-		if err := c.states[first].AppendPartial(c.callColumns(c.batch, c.out, call), groups); err != nil {
+		if columns := c.callColumns(c.batch, c.out, call); c.borrows(call) {
+			columns[0].AppendNulls(len(groups))
+		} else if err := c.states[first].AppendPartial(columns, groups); err != nil {
 			return err
 		}
 	}

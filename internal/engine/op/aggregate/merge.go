@@ -13,7 +13,7 @@ type Merge struct{ half }
 
 // NewMerge returns the one for what a Combine of the same Aggregate gave.
 func NewMerge(a *plan.Aggregate, in, out *columnar.Schema, z *plan.Sizes) (*Merge, error) {
-	m := &Merge{half{a, in, out, z}}
+	m := &Merge{newHalf(a, in, out, z)}
 	return m, m.checkPartial(in)
 }
 
@@ -25,6 +25,11 @@ func (m *Merge) Of(buckets []op.Rows, first int) op.Rows {
 	}
 	return stream.OfBuckets(buckets, first, m.out, func() (stream.BucketWorker, error) {
 		t, err := m.newTable(by, nil)
+		for call := 0; call < len(m.Calls) && err == nil; call++ {
+			if m.borrows(call) {
+				t.states[call].Share(t.states[m.first[call]])
+			}
+		}
 		return merger{t}, err
 	})
 }
