@@ -1,9 +1,11 @@
 package queries_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"lockstep"
 	"lockstep/locksteptest"
 	"lockstep/test/queries"
 )
@@ -48,5 +50,25 @@ func TestAStarExcludesAndReplacesColumns(t *testing.T) {
 			SELECT * EXCLUDE (st, l, s, d, b) REPLACE (sum(a) AS a) FROM t GROUP BY ALL`) {
 			j.expect(t, same, text)
 		}
+	})
+}
+
+func TestValuesAreATableAndASelectNeedsNoFrom(t *testing.T) {
+	withTables(t, small, func(j judge) {
+		var many []string
+		for i := range 5000 {
+			many = append(many, fmt.Sprintf("(%d, 'gene%d')", i, i%70))
+		}
+		lines := `SELECT 1 + 1, 'a' AS b
+			SELECT count(*), max(2) WHERE false
+			VALUES (1, 'a', NULL), (2.5, NULL, DATE '2024-02-29') ORDER BY 1 DESC
+			SELECT count(*) FROM (VALUES (1), (NULL), ('3'))
+			SELECT s, name FROM t LEFT JOIN (VALUES (1, 'one'), (2, 'two'), (2, 'deux')) n(k, name) USING (k) WHERE name IS DISTINCT FROM 'one'
+			SELECT * FROM VALUES (1, 2), (30, 4) n(k) FULL JOIN v USING (k)
+			WITH w(k) AS (VALUES (0), (3)) SELECT a FROM t WHERE k IN (SELECT k FROM w) AND a IN (VALUES (3), (4), (5)) UNION ALL SELECT 99 UNION ALL VALUES (7)
+			SELECT g, sum(k) FROM (VALUES ` + strings.Join(many, ", ") + `) n(k, g) ANTI JOIN t USING (k) GROUP BY g`
+		j.answersEach(t, locksteptest.Options{Ranks: 1}, lines)
+		j.answersEach(t, locksteptest.Options{Ranks: 4}, lines)
+		j.answersEach(t, locksteptest.Options{Ranks: 3, Exchange: lockstep.ExchangeStore}, lines)
 	})
 }

@@ -33,6 +33,9 @@ func (g *Generator) source(depth int) from {
 	if depth > 0 && g.oneIn(4) {
 		r := g.query(depth-1, nil)
 		text, t.columns = "("+r.text+")", r.columns
+	} else if g.oneIn(20) {
+		row := func() string { return "(" + pick(g, literals[integer]...) + ", " + pick(g, literals[number]...) + ")" }
+		text, t.columns = "(VALUES "+row()+", "+row()+", (1, NULL))", []column{{name: "col0", class: integer}, {name: "col1", class: number}}
 	}
 	t = table{g.newName("t"), slices.Clone(t.columns)}
 	text += pick(g, " ", " AS ") + t.name + g.rename(t.columns)

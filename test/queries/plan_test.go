@@ -69,6 +69,8 @@ func (r *raiser) raise(n *flow.Node) sql.Node {
 			in = &sql.Filter{Input: in, Condition: on(read, n.Scan.Filter)[0]}
 		}
 		return &sql.Project{Input: in, Values: read, Out: out}
+	case n.Values != nil:
+		return &sql.Values{Lists: n.Values, Out: out}
 	case n.Join != nil:
 		return r.raiseJoin(n, out)
 	case n.Union:

@@ -17,6 +17,12 @@ func sqlOf(node sql.Node) string {
 	switch n := node.(type) {
 	case *sql.Scan:
 		return as("FROM " + n.Table)
+	case *sql.Values:
+		var lists []string
+		for i, list := range n.Lists {
+			lists = append(lists, "unnest(["+commas(valuesOf(list))+"]) AS "+valueOf(n.Out[i]))
+		}
+		return "SELECT " + commas(lists)
 	case *sql.Filter:
 		return from(n.Input) + " WHERE " + valueOf(n.Condition)
 	case *sql.Project:

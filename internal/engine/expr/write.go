@@ -20,6 +20,18 @@ func newWriter(t Type) *writer { return &writer{layout: layoutOf(t.Field(""), 0)
 
 func (w *writer) write(dst []columnar.Column, v *vector) { w.writePart(dst, v, w.layout) }
 
+// ConstantWriter returns what appends the value of a constant to the leaves of the Field of its type.
+func ConstantWriter(t Type) func(dst []columnar.Column, constant *Expr) error {
+	w := newWriter(t)
+	return func(dst []columnar.Column, constant *Expr) error {
+		v, err := fold(constant)
+		if err != nil {
+			return err
+		}
+		return try(func() { w.write(dst, v) })
+	}
+}
+
 // writePart writes a value around which there is no list, and no NULL.
 func (w *writer) writePart(dst []columnar.Column, v *vector, l *layout) {
 	if l.kind == Struct && len(v.null) == 0 {

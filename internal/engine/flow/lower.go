@@ -68,6 +68,13 @@ func (c *cutter) lowerAggregate(n *Node) {
 	n.gather(combined, plan.Operator{Merge: n.Aggregate})
 }
 
+// lowerValues gathers a spool to which nothing is ever added, since a step must scan something.
+func (c *cutter) lowerValues(n *Node) {
+	nothing := &Node{Schema: schemaOf(expr.Type{Kind: expr.Boolean}, placeType).Marshal(), Union: true}
+	c.spool(nothing).Branches = nil
+	n.gather(nothing, plan.Operator{Values: n.Values})
+}
+
 // lowerSort has a few rows sorted by one rank. Many are sampled first, and placed by that. A limit is a scan of a spool's first rows.
 func (c *cutter) lowerSort(n *Node) {
 	order, in := n.Sort, n.Inputs[0]

@@ -29,6 +29,8 @@ type Node struct {
 	Sort *plan.Order `json:",omitempty"`
 	// Offset is how many of the rows within a Sort's Limit are left out.
 	Offset int64 `json:",omitempty"`
+	// Values has no input. It has a list of constants for each field.
+	Values [][]*expr.Expr `json:",omitempty"`
 	// Union gives the rows of all its inputs, which have its Schema.
 	Union bool `json:",omitempty"`
 

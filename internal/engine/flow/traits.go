@@ -37,6 +37,8 @@ func (n *Node) traits() traits {
 		return traits{together: byKeys(n.Aggregate.Groups), lower: (*cutter).lowerAggregate, chooses: true}
 	case n.Sort != nil:
 		return traits{together: nearRows, lower: (*cutter).lowerSort, sorts: len(n.Sort.Keys) > 0, keepsOrder: true, chooses: n.Sort.Limit != nil}
+	case n.Values != nil:
+		return traits{together: allRows, lower: (*cutter).lowerValues}
 	case n.Map != nil:
 		return traitsOf(n.Map)
 	case n.Gather != nil:
@@ -61,6 +63,8 @@ func traitsOf(o *plan.Operator) traits {
 		return traits{together: eachRow}
 	case o.Merge != nil:
 		return traits{together: byKeys(o.Merge.Groups), label: "group"}
+	case o.Values != nil:
+		return traits{together: allRows, label: "values"}
 	case o.Sort != nil:
 		return traits{together: nearRows, label: "sort", sorts: true}
 	}
@@ -84,5 +88,5 @@ func (n *Node) Expressions() []*expr.Expr {
 	case n.Map != nil:
 		return n.Map.Expressions()
 	}
-	return (&plan.Operator{Combine: n.Aggregate, Sort: n.Sort}).Expressions()
+	return (&plan.Operator{Combine: n.Aggregate, Sort: n.Sort, Values: n.Values}).Expressions()
 }

@@ -233,6 +233,15 @@ func (o *optimizer) lowerGroups(n *node, needed []int, _ bool) relation {
 	return finish(&flow.Node{Inputs: []*flow.Node{in.Node}, Aggregate: spec}, n.rows, values, o.computedFields(values), bytes)
 }
 
+func (o *optimizer) lowerValues(n *node, needed []int, _ bool) relation {
+	if len(needed) == 0 {
+		needed = columnsOf(n.made[0])
+	}
+	lists := mapped(needed, func(c int) []*expr.Expr { return n.branches[c-n.made[0].Index] })
+	bytes := mapped(lists, func(list []*expr.Expr) float64 { return float64(8 + len(list[0].Text)) })
+	return finish(&flow.Node{Values: lists}, n.rows, o.values(needed), o.computedFields(o.values(needed)), bytes)
+}
+
 func (o *optimizer) lowerUnion(n *node, needed []int, _ bool) relation {
 	if n.shared != 0 {
 		needed = columnsOf(n.made...)

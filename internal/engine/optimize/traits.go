@@ -16,6 +16,7 @@ const (
 	grouping
 	sorting // also a limit
 	uniting
+	listing // constants
 )
 
 // A scope says which rows of its input a node must see together.
@@ -68,6 +69,11 @@ func init() {
 		sorting: {
 			together: func(n *node) (scope, []*expr.Expr) { return allRowsIf(n.order.Limit != nil) },
 			push:     (*optimizer).pushSort, rows: (*optimizer).sortRows, lower: (*optimizer).lowerSort,
+		},
+		listing: {
+			together: byItself, lower: (*optimizer).lowerValues,
+			push: func(_ *optimizer, n *node, conditions []condition) *node { return filtered(n, tested(conditions)) },
+			rows: func(_ *optimizer, n *node) float64 { return float64(len(n.branches[0])) },
 		},
 		uniting: {
 			together: func(n *node) (scope, []*expr.Expr) { return allRowsIf(n.shared != 0) },

@@ -29,8 +29,8 @@ type node struct {
 	conditions []*expr.Expr // of a scan, a filter or a join. Each is tested on the rows that pass those before it
 	kind       sql.JoinKind // never Right
 	keys       [2][]*expr.Expr
-	made       []*expr.Expr // the groups, or a union's columns
-	branches   [][]*expr.Expr
+	made       []*expr.Expr   // the groups, or a union's columns
+	branches   [][]*expr.Expr // of a union, the values of each input. Of a listing, those of each column
 	order      plan.Order
 	offset     int64 // of a sort. Its limit counts these rows too
 	shared     int   // of a union: the place of the limit whose copies share its rows
@@ -101,6 +101,13 @@ func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
 	switch b := bound.(type) {
 	case *sql.Scan:
 		return o.adoptScan(b)
+	case *sql.Values:
+		n := o.maker(listing)
+		n.branches = b.Lists
+		for _, c := range b.Out {
+			n.made = append(n.made, o.add(column{maker: n}, c.Type))
+		}
+		return o.extend(n, n.made, b.Out)
 	case *sql.Filter:
 		n := over(filtering, o.adopt(b.Input, ordered))
 		n.conditions = o.translate(b.Condition).AsDates().Conjuncts()

@@ -24,6 +24,9 @@ type Operator struct {
 	// If there are no Groups, the set's first bucket gives one row, even if it is empty.
 	Merge *Aggregate `json:",omitempty"`
 
+	// Values follows the Load of an empty set, whose first bucket gives these constants. It has a list of one length for each field.
+	Values [][]*expr.Expr `json:",omitempty"`
+
 	// Top may drop any row that is not among the first Limit of those that it has seen. With no Keys, any rows are the first.
 	Top *Order `json:",omitempty"`
 	// Sample gives one binary field, for about one row in Every: where that is in the order.
@@ -43,6 +46,9 @@ func (o *Operator) IgnoresBatches() bool {
 // Expressions returns all that it has. Some may be nil.
 func (o *Operator) Expressions() []*expr.Expr {
 	all := append([]*expr.Expr{o.Filter}, o.Compute...)
+	for _, column := range o.Values {
+		all = append(all, column...)
+	}
 	if o.Lookup != nil {
 		all = append(all, o.Lookup.Condition)
 	}

@@ -60,6 +60,8 @@ func (st *planned) gatherer(z *plan.Sizes) (gatherer, error) {
 	switch o, in, out := &st.Operators[0], st.schemas[0], st.schemas[1]; {
 	case o.Merge != nil:
 		return aggregate.NewMerge(o.Merge, in, out, z)
+	case o.Values != nil:
+		return compute.NewValues(o.Values, out, z), nil
 	case o.Sort != nil:
 		return sort.NewSort(o.Sort, in, out, z)
 	}

@@ -18,6 +18,8 @@ func (b *binder) source(s *source, env environment) (Node, *scope) {
 	var r relation
 	if s.query != nil {
 		r = b.query(s.query, env)
+	} else if s.rows != nil {
+		r = b.values(s)
 	} else {
 		r = b.table(s, env)
 	}

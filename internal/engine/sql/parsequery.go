@@ -97,11 +97,16 @@ func (p *parser) queryPart() *query {
 		return parenthesized(p, p.query)
 	}
 	at, s := p.peek().at, &selection{}
+	if p.peek().key == "values" {
+		s.items, s.from = []selectItem{{value: &term{kind: starTerm, at: at}}}, []*source{{at: at, rows: p.values()}}
+		return &query{at: at, single: s}
+	}
 	p.expect("select")
 	s.distinct = p.accept("distinct")
 	s.items = list(p, p.selectItem)
-	p.expect("from")
-	s.from = list(p, p.joins)
+	if s.from = []*source{{at: at, rows: [][]*term{{}}}}; p.accept("from") {
+		s.from = list(p, p.joins)
+	}
 	if p.accept("where") {
 		s.where = p.expression()
 	}
@@ -190,7 +195,9 @@ func (p *parser) joinKind() JoinKind {
 func (p *parser) source() *source {
 	s := &source{at: p.peek().at}
 	switch {
-	case p.peek().key == "(" && startsQuery(p.peekAt(1)):
+	case p.atValues(0):
+		s.rows = p.values()
+	case p.peek().key == "(" && p.startsQuery(1):
 		s.query = parenthesized(p, p.query)
 	case p.skip("("):
 		inner := p.joins()
@@ -220,7 +227,10 @@ func (p *parser) atSubquery() bool {
 	for n <= MaxDepth && p.peekAt(n).key == "(" {
 		n++
 	}
-	return n > 0 && startsQuery(p.peekAt(n))
+	return n > 0 && p.startsQuery(n)
 }
 
-func startsQuery(t token) bool { return t.key == "select" || t.key == "with" }
+// startsQuery reports whether one begins so many tokens ahead.
+func (p *parser) startsQuery(ahead int) bool {
+	return p.peekAt(ahead).key == "select" || p.peekAt(ahead).key == "with" || p.atValues(ahead)
+}

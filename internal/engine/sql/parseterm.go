@@ -190,7 +190,7 @@ func (p *parser) primary() *term {
 		return null(t.at)
 	case p.skip("true"), p.skip("false"):
 		return &term{kind: wordTerm, at: t.at, text: t.key}
-	case t.key == "(" && startsQuery(after):
+	case t.key == "(" && p.startsQuery(1):
 		refuse(t.at, aboutSubqueries)
 	case t.key == "(":
 		return parenthesized(p, p.expression)

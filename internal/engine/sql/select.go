@@ -81,7 +81,7 @@ func (k *block) resolveList() {
 		checkTerms(item.value.at, len(items))
 	}
 	if len(items) == 0 {
-		refuse(k.selection.items[0].value.at, "all columns are excluded")
+		refuse(k.selection.items[0].value.at, "the star stands for no columns")
 	}
 	for place, item := range items {
 		if item.alias != "" && !item.isOfStar {

@@ -46,11 +46,12 @@ type orderItem struct {
 	spelled                string // the words after the value, as they are in the name of a column
 }
 
-// A source is a named table, a subquery or a join.
+// A source is a named table, a subquery, VALUES or a join.
 type source struct {
 	at      int
 	table   string
 	query   *query
+	rows    [][]*term
 	alias   string
 	columns []token
 

@@ -13,7 +13,7 @@ type Query struct {
 	Names []string // of Root's columns. One that is taken has a suffix, as in a file that DuckDB writes
 }
 
-// A Node is a *Scan, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit or *UnionAll.
+// A Node is a *Scan, *Values, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit or *UnionAll.
 // None is in a tree twice: each use of a WITH table has its own copy.
 type Node interface {
 	// Columns returns those of its rows, each as an expr.Column. A column's number is its own in the whole query,
@@ -25,6 +25,12 @@ type Node interface {
 type Scan struct {
 	Table string       // as Bind was given it
 	Out   []*expr.Expr // one for each field of the table's schema
+}
+
+// Values gives constants. It has a list for each column, and all lists have one length.
+type Values struct {
+	Lists [][]*expr.Expr
+	Out   []*expr.Expr
 }
 
 // Filter keeps the rows for which a condition is true.
@@ -118,6 +124,7 @@ type UnionAll struct {
 }
 
 func (n *Scan) Columns() []*expr.Expr      { return n.Out }
+func (n *Values) Columns() []*expr.Expr    { return n.Out }
 func (n *Filter) Columns() []*expr.Expr    { return n.Input.Columns() }
 func (n *Project) Columns() []*expr.Expr   { return n.Out }
 func (n *Aggregate) Columns() []*expr.Expr { return n.Out }
