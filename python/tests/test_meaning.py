@@ -463,3 +463,41 @@ def test_verify_finds_that_a_part_has_lost_its_unit(keys):
     lockstep.join("plain.parquet", keys, on="k", out="out", **QUIET)
     verify = [EXECUTABLE, "verify", "--left=timed.parquet", f"--right={keys}", "--on=k", "--out=out"]
     assert subprocess.run(verify, check=False).returncode
+
+
+def test_a_later_job_compares_a_duration_with_what_an_earlier_one_made_of_it():
+    waits = seconds(1, 5, 3, 9)
+    columns = {"k": [1, 1, 2, 1], "ms": pa.array(waits, pa.duration("ms")), "us": pa.array(waits, pa.duration("us"))}
+    pq.write_table(pa.table(columns), "t.parquet")
+    summary = "SELECT k, avg(ms) AS mean, stddev_pop(ms) AS sd, min(ms) * 2 AS twice, count(*) AS n FROM t GROUP BY k"
+    Path(run(summary)[0]).parent.rename("first")
+    lockstep.sql("SELECT * FROM m", tables={"m": "first"}, out="means", **QUIET)
+
+    def passing(condition):
+        query = f"SELECT ms FROM t JOIN m USING (k) WHERE {condition} ORDER BY ms"
+        done = lockstep.sql(query, tables={"t": "t.parquet", "m": "means"}, out=next(outputs), **QUIET)
+        return pq.read_table(done.files()).column(0).to_pylist()
+
+    assert passing("ms >= mean") == seconds(3, 5, 9)
+    assert passing("ms > twice") == seconds(5, 9)
+    assert passing("ms > mean + 0.5 * sd") == seconds(9)
+    assert passing("abs(ms - mean) > sd") == seconds(1, 9)
+    assert passing("mean > n AND length(mean::VARCHAR) > 0 AND mean * mean > 1e7") == seconds(1, 5, 9)
+    for condition in "us > mean", "ms > n", "ms > mean * mean", "ms > mean + n":
+        with pytest.raises(lockstep.Refused, match="a duration"):
+            passing(condition)
+
+
+def test_durations_mean_what_the_manual_shows():
+    text = (Path(__file__).parents[2] / "docs/sql.md").read_text().split("### Durations")[1].split("\n#")[0]
+    accepted, refused = (re.findall(r"^\| `(.*?)` \|", part, re.MULTILINE) for part in text.split("| Refused |"))
+    columns = {"ms": pa.array([90_000], pa.duration("ms")), "s": pa.array([60], pa.duration("s")), "n": [2]}
+    pq.write_table(pa.table(columns), "t.parquet")
+    results = re.findall(r"^\| `.*?` \| (.*?) \|", text, re.MULTILINE)
+    assert len(accepted) > 5 and len(refused) > 3
+    for expression, result in zip(accepted, results, strict=False):
+        [value] = answer(f"SELECT {expression} FROM t")
+        assert (f"{value.total_seconds():g} seconds" if isinstance(value, datetime.timedelta) else str(value).lower()) == result
+    for expression in refused:
+        with pytest.raises(lockstep.Refused):
+            answer(f"SELECT {expression} FROM t")

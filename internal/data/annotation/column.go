@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"lockstep/internal/data/arrow"
 	"lockstep/internal/data/columnar"
@@ -32,6 +33,8 @@ type Column struct {
 	missing float64
 	// anyUnit says that the values count the units of whichever duration they meet.
 	anyUnit bool
+	// counted is the unit of the durations from which plain numbers were made, or 0. See Counting.
+	counted time.Duration
 	// literals, if not nil, are all the strings that it can have.
 	literals []string
 	// anyAge says that a query computed the dates or times, so that no statistics show whether some are old.
@@ -108,6 +111,7 @@ func (c *Column) read(w *parsedFooter, field int) error {
 	}
 	t := w.types[field]
 	c.readEnums(w, field, t)
+	c.readUnit(w, t.Name)
 	defer c.readLostOrder(w, field, t)
 	return cmp.Or(c.readArrow(w, t, stated, ""), c.readPandas(w, t), c.readSpark(w, t, t), c.readCalendar(w, field, t), c.readGeo(w, t.Name))
 }

@@ -157,6 +157,9 @@ func United(a, b *Column, sameType bool) *Column {
 	both.scale, both.mixedTimes = commonScale(a, b), a.mixedTimes || b.mixedTimes
 	both.sparkHint, both.byNewSpark, both.sparkVersion = a.sparkHint.and(b.sparkHint), a.byNewSpark || b.byNewSpark, max(a.sparkVersion, b.sparkVersion)
 	both.anyUnit, both.anyAge, both.missing = a.anyUnit && b.anyUnit, a.anyAge || b.anyAge, cmp.Or(a.missing, b.missing)
+	if a.counted == b.counted {
+		both.counted = a.counted
+	}
 	seen := map[largePart]bool{}
 	for _, c := range []*Column{a, b} {
 		maps.Copy(both.calendar, c.calendar)

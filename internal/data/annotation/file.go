@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"time"
 
 	"lockstep/internal/data/arrow"
 	"lockstep/internal/data/columnar"
@@ -54,8 +55,9 @@ type statements struct {
 	spark  struct{ Fields []sparkField }
 	geo    struct{ Columns map[string]map[string]any }
 
-	lostOrders     map[int][]string  // see lostOrdersKey
-	partitionEnums map[string]string // see partitionEnumsKey
+	lostOrders     map[int][]string         // see lostOrdersKey
+	partitionEnums map[string]string        // see partitionEnumsKey
+	units          map[string]time.Duration // see unitsKey
 }
 
 // parseFooter is given the footer before, if there is one.
@@ -79,6 +81,7 @@ func parseFooter(f File, last *parsedFooter) *parsedFooter {
 	_ = json.Unmarshal([]byte(f.Metadata[geoKey]), &w.geo)
 	_ = json.Unmarshal([]byte(f.Metadata[enumsKey]), &w.enums)
 	_ = json.Unmarshal([]byte(f.Metadata[lostOrdersKey]), &w.lostOrders)
+	_ = json.Unmarshal([]byte(f.Metadata[unitsKey]), &w.units)
 	if f.IsOwn {
 		_ = json.Unmarshal([]byte(f.Metadata[partitionEnumsKey]), &w.partitionEnums)
 	}

@@ -21,6 +21,7 @@ func Metadata(schema *columnar.Schema, columns []*Column) (map[string]string, er
 		return nil, err
 	}
 	types := schema.Types()
+	noteUnits(metadata, types, columns)
 	forSpark, err := sparkSchema(types, columns)
 	if err != nil {
 		return nil, err

@@ -64,7 +64,7 @@ func treat(op expr.Op, args []*expr.Expr) (result func(*expr.Expr) *expr.Expr, _
 			}
 			args[i] = proleptic(arg)
 		}
-		return func(e *expr.Expr) *expr.Expr { return made(e, args) }, nil
+		return func(e *expr.Expr) *expr.Expr { return counting(f, made(e, args), args) }, nil
 	}
 	return nil, untreated(op)
 }

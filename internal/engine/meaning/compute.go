@@ -67,7 +67,21 @@ func compute(f expr.Entry, args []*expr.Expr) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return made(e, args), nil
+	return counting(f, made(e, args), args), nil
+}
+
+// counting gives a result the unit that its operands count, if it is their sum or has a constant factor, as in mean + 3 * deviation.
+func counting(f expr.Entry, e *expr.Expr, args []*expr.Expr) *expr.Expr {
+	others := slices.DeleteFunc(slices.Clone(args), isConstant)
+	switch {
+	case len(others) == 0 || Of(others[0]).Counted() == 0:
+		return e
+	case f.Meaning == expr.Adds && Of(others[0]).Counted() == Of(others[len(others)-1]).Counted():
+	case len(others) == 1 && (f.Meaning == expr.Multiplies || others[0] == args[0] && (f.Meaning == expr.Divides || f.Meaning == expr.KeepsUnit)):
+	default:
+		return e
+	}
+	return with(e, Of(e).Counting(Of(others[0]).Counted()))
 }
 
 // made is computed, but a string also keeps the collation of those that it is made from.

@@ -22,7 +22,9 @@ func Describable(columns []*expr.Expr, fields []columnar.Field) {
 			e = expr.Column(e.Index, withWidths(e.Type, &widths).WithMeaning(Of(e)))
 		}
 		if Of(e).IsScaled() || isSum(e) { // A factor may have changed its unit. For sums, see Narrowed.
-			e = with(e, annotation.Plain)
+			e = with(e, annotation.Plain.Counting(Of(e).Unit()))
+		} else if isSpan(e) && !e.Type.IsInteger() {
+			e = with(e, Of(e).Counting(Of(e).Unit()))
 		}
 		// A footer's calendar for INT96 holds only for what is still stored so.
 		if Of(e).HasLegacyInt96() && !slices.ContainsFunc(schema.Leaves, func(l columnar.Leaf) bool { return l.Physical == format.Int96 }) {

@@ -168,7 +168,10 @@ func inOneUnit(values []*expr.Expr) ([]*expr.Expr, error) {
 func countingUnits(values []*expr.Expr) []*expr.Expr {
 	i := slices.IndexFunc(values, isSpan)
 	return mapped(values, func(v *expr.Expr) *expr.Expr {
-		if i < 0 || !hasSay(v) || !isInAnyUnit(v) || v.Type.Kind == expr.Varchar {
+		if i < 0 || !hasSay(v) || v.Type.Kind == expr.Varchar {
+			return v
+		}
+		if unit := Of(v).Counted(); !isInAnyUnit(v) && (unit == 0 || unit != Of(values[i]).Unit()) {
 			return v
 		}
 		return with(v, Of(values[i]).Loosened())
