@@ -58,11 +58,11 @@ var anyClass = []string{
 	"CASE WHEN $b THEN $x END", "CASE WHEN $b THEN $x WHEN $b THEN NULL ELSE $x END", "CASE $i WHEN 1 THEN $x WHEN $i THEN $x ELSE $x END",
 }
 
-// In these, # and a letter stand for the same value each time, so that no tie is left.
+// In these, # and a letter stand for the same value each time, so that no tie is left. @ is where a FILTER goes, if not at the end.
 var aggregates = map[class][]string{
 	integer: {"count(*)", "COUNT($x)", "count(DISTINCT $x)", "sum($i)", "min($i)", "max($i)",
-		"sum(DISTINCT $i)", "count_if($b)", "bool_or($b)::INT", "quantile_disc($i, 0.3)", "len(list($x ORDER BY $i + 1))", "len(array_agg(DISTINCT $x))", "arg_max(#i, #i)"},
-	number: {"sum($n)", "avg($n)", "AVG($i)", "max($n)", "median($i)", "quantile_cont($n::DOUBLE, 0.25)", "round(var_pop($i % 7), 5)"},
+		"sum(DISTINCT $i)", "count_if($b)", "bool_or($b)@::INT", "quantile_disc($i, 0.3)", "len(list($x ORDER BY $i + 1)@)", "len(array_agg(DISTINCT $x)@)", "arg_max(#i, #i)"},
+	number: {"sum($n)", "avg($n)", "AVG($i)", "max($n)", "median($i)", "quantile_cont($n::DOUBLE, 0.25)", "var_pop($i % 7)"},
 	text:   {"min($s)", "string_agg(#s, '+' ORDER BY lower(#s) DESC, #s || '')", "string_agg(DISTINCT #s ORDER BY #s || '')", "median($s)"},
 	date:   {"max($d)", "last(#d ORDER BY #d + 1)"},
 }
@@ -130,10 +130,11 @@ func (g *Generator) aggregate(from []value) value {
 	c := pick(g, integer, integer, integer, number, number, text, date)
 	call := g.fill(pick(g, aggregates[c]...), g.class(), from, g.IntN(2))
 	call = strings.ReplaceAll(call, "#"+string(c), g.operand(c, from, g.IntN(2)))
+	call, rest, _ := strings.Cut(call, "@")
 	if g.oneIn(4) {
 		call += " FILTER (WHERE " + g.condition(from) + ")"
 	}
-	return value{text: call, class: c}
+	return value{text: call + rest, class: c}
 }
 
 // equality draws one between two sets of columns, of which each has an integer.
