@@ -52,10 +52,11 @@ lint-python: $(VENV)/pytest
 install-python: $(VENV)/pytest $(VENV)/versitygw
 	$(VENV)/pip install -q --force-reinstall --no-deps ./python
 
-# uv fetches the tests' libraries several times as fast.
+# uv fetches the tests' libraries several times as fast. Without their bytecode, every worker of
+# every test would compile them again wherever PYTHONDONTWRITEBYTECODE is set.
 $(VENV)/pytest: python/requirements-test.txt | $(VENV)/pip
 	$(VENV)/pip install -q uv
-	$(VENV)/uv pip install -q --python $(VENV)/python -r $<
+	$(VENV)/uv pip install -q --compile-bytecode --python $(VENV)/python -r $<
 	touch $@
 
 $(VENV)/pip:
