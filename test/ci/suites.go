@@ -40,26 +40,28 @@ const raceOptions = "GORACE=clear_shadow_mmap_threshold=67108864"
 // The fault runs share their tables, so they are one process, which shares out its cores by itself.
 var faultRuns = goTests{dir: "test/faults", cores: 32, run: "^TestFaults$"}
 
-// long has the packages that take long or need something special, in the order in which they start.
-// Any other package is one process on two cores, with the race detector unless it is in the module of
-// the system tests.
-var long = []goTests{
+// special has the packages that need more than the usual, which is one process on two cores, with
+// the race detector unless the package is in the module of the system tests.
+var special = []goTests{
 	// Under the race detector these two would take minutes, and test/api takes the same code through it.
 	{dir: "internal/sim", cores: 8, env: simulation, flags: "-seeds 10000"},
 	{dir: "internal/location", cores: 4, env: simulation},
 	{dir: "internal/sim", cores: 2, race: true},
-	{dir: "store/internal/request", cores: 2, race: true},
-	{dir: "test/queries", cores: 4, each: true},
+	{dir: "internal/engine", cores: 4, run: "OfALargeJob"}, // It is too large for the race detector.
+	{dir: "test/lambda", cores: 4},
 	{dir: "test/pairs", cores: 4},
 	{dir: "test/expressions", cores: 4},
 	{dir: "test/known", cores: 4},
 	{dir: "test/reuse", cores: 8},
-	{dir: "test/lambda", cores: 4},
 	{dir: "test/links", cores: 4},
+}
+
+// split has the packages of many long tests. They start last, since small jobs fill the gaps that others leave.
+var split = []goTests{
 	{dir: "test/faults", cores: 4, each: true, skip: "^TestFaults$"},
-	{dir: "test/endtoend", cores: 4, each: true},
+	{dir: "test/endtoend", cores: 2, each: true},
 	{dir: "internal/engine", cores: 4, race: true, each: true},
-	{dir: "internal/engine", cores: 4, run: "OfALargeJob"}, // It is too large for the race detector.
+	{dir: "test/queries", cores: 2, each: true},
 	{dir: "test/api", cores: 2, race: true, each: true},
 	{dir: "test/cli", cores: 2, each: true},
 }
@@ -81,20 +83,25 @@ var (
 
 // suites returns everything that CI runs, in the order in which it starts.
 func suites(root string) ([]suite, error) {
-	lint := suite{"lint", []job{{"lint", "go", buildCores, "make lint-go"}, buildPython}, func() ([]job, error) {
-		return []job{{"lint", "python", 2, "make lint-python"}}, nil
+	lint := suite{"lint", []job{buildPython}, func() ([]job, error) {
+		return []job{{"lint", "go", buildCores, "make lint-go"}, {"lint", "python", 2, "make lint-python"}}, nil
 	}}
 	all := []suite{faultRuns.suite(), lint, {"python", []job{buildPython}, pythonJobs}}
 	others, err := otherPackages(root)
-	for _, g := range slices.Concat(long, others) {
+	for _, g := range slices.Concat(special, others, split) {
 		all = append(all, g.suite())
 	}
 	return all, err
 }
 
-// pythonJobs has a job for each file of tests.
+// pythonJobs has a job for each file of tests. The largest start first, since they tend to take longest.
 func pythonJobs() (jobs []job, err error) {
 	files, err := filepath.Glob("python/tests/test_*.py")
+	size := func(file string) int {
+		text, _ := os.ReadFile(file) // pytest says what is wrong.
+		return len(text)
+	}
+	slices.SortStableFunc(files, func(a, b string) int { return size(b) - size(a) })
 	for _, file := range files {
 		name := filepath.Base(file)
 		jobs = append(jobs, job{"python", name, 2, fmt.Sprintf(
@@ -103,7 +110,7 @@ func pythonJobs() (jobs []job, err error) {
 	return jobs, err
 }
 
-// otherPackages returns the packages with tests that are not among the long ones.
+// otherPackages returns the packages with tests that need nothing special.
 func otherPackages(root string) (others []goTests, err error) {
 	for _, module := range []string{"test", "."} {
 		dirs, err := lines("go", "list", "-C", module, "-e", "-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}", "./...")
@@ -114,7 +121,7 @@ func otherPackages(root string) (others []goTests, err error) {
 			if dir, err = filepath.Rel(root, dir); err != nil {
 				return nil, err
 			}
-			if !slices.ContainsFunc(long, func(g goTests) bool { return g.dir == dir }) {
+			if !slices.ContainsFunc(slices.Concat(special, split), func(g goTests) bool { return g.dir == dir }) {
 				others = append(others, goTests{dir: dir, cores: 2, race: module == "."})
 			}
 		}
