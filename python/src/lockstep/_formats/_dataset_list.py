@@ -35,7 +35,9 @@ DECLARABLE_TYPES = PARTITION_TYPES | {
     pa.timestamp("us", "UTC"): "timestamp",
 }
 # Those of internal/data/parquet/trust.go that usually store a partition column. Other writers' columns are read.
-SOUND_WRITERS = re.compile(r"parquet-cpp-arrow version (1[1-9]|[2-9]\d)\.|DuckDB version v|Polars.* version [2-9]\.")
+SOUND_WRITERS = re.compile(
+    r"parquet-cpp-arrow version (1[1-9]|[2-9]\d)\.|DuckDB version v(1\.[1-9]|[2-9])|Polars.* version [2-9]"
+)
 REWRITE = "rewrite the table's files, and try again"
 
 
