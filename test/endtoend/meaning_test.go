@@ -182,6 +182,9 @@ func TestNoFileIsPublishedThatAnInputsGlobWouldFind(t *testing.T) {
 		t.Errorf("%q were published by %s", published, result)
 	}
 	c.mentions(result.Stderr, "would be a part of the input")
+	// The glob would match that job's files, so no other job may read it as if they were not missing.
+	c.refuses(c.at("*/*b?/*.parquet"), "out is the output of a job that has not finished")
+	must(t, os.RemoveAll(c.Left+"/out"))
 	if result := c.join(c.at("*/*b?/*.parquet"), c.Left+"/other", "--partition-by", "k"); result.Status != 0 {
 		t.Error(result)
 	}

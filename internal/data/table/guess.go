@@ -34,13 +34,10 @@ func (t *Table) RowBytes(fields []int) (inMemory, stored float64) {
 	return inMemory, stored
 }
 
-// Chunks returns a flat field's chunks, in the files that store it.
-func (t *Table) Chunks(field int) []parquet.ChunkSummary { return t.chunks(field, math.MaxInt) }
-
 // enoughChunks serve for an estimate. Unpacking every column of 38,000 row groups keeps all workers waiting for half a second.
 const enoughChunks = 2048
 
-// chunks is Chunks for about so many at most. Of more, each stands for its neighbours too.
+// chunks returns those of a flat field, in the files that store it, but about so many at most. Of more, each stands for its neighbours too.
 func (t *Table) chunks(field, most int) []parquet.ChunkSummary {
 	step, groups := int64(1), 0
 	for i := range t.Files {

@@ -43,7 +43,7 @@ func TestEstimatesHoldForVeryManyFilesThatAreAlike(t *testing.T) {
 	if !in.Clustered(0) || in.Clustered(1) {
 		t.Errorf("clustered: the sorted column %t, the other %t", in.Clustered(0), in.Clustered(1))
 	}
-	if all, some := len(in.Chunks(0)), len(in.chunks(0, enoughChunks)); all != 9*len(in.Files) || some > enoughChunks {
+	if all, some := len(in.chunks(0, math.MaxInt)), len(in.chunks(0, enoughChunks)); all != 9*len(in.Files) || some > enoughChunks {
 		t.Errorf("%d of %d chunks are drawn", some, all)
 	}
 }
