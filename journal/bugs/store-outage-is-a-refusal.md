@@ -12,4 +12,8 @@
 
 **Review.** Python still raised `Refused` for a Delta table whose store answered 500, 502, 503, 504 or 429: deltalake puts a new line and a coloured arrow in place of the colon that the pattern looked for. It did so too for any outage under a pyarrow dataset, and for a 408. These raise `Failed` now, and python/tests/test_outage.py asks the libraries themselves, against a server that gives such answers.
 
-**A misspelt endpoint.** We weighed a refusal if DNS says that the host does not exist. The DNS of Docker, and that of Kubernetes for a headless service, say just that of a server that is down. And a wrong port refuses connections as a stopped server does. Such a refusal would bring this bug back, so it was not built. `TestGapAMisspeltEndpointLooksLikeAnOutage` in `store` shows what is left.
+**A misspelt endpoint.** We weighed a refusal if DNS says that the host does not exist. The DNS of Docker, and that of Kubernetes for a headless service, say just that of a server that is down. And a wrong port refuses connections as a stopped server does. Such a refusal would bring this bug back, so at first it was not built.
+
+Then it was, for the narrowest case: DNS says for 3 s that the host does not exist, and the server has never answered this command. A typing mistake is far more common than a job that is started while its store's container is stopped, and it cost a minute and a status that told a schedule to try for ever. The AWS SDK does not retry that error either. A name that vanishes after an answer, DNS that is down, and a wrong port are still outages. So is a misspelt host that one of Python's libraries meets first, since their errors do not tell a denial from DNS being down.
+
+The price is status 2 for that stopped container. Nothing is changed or lost by it, and the message says to see that the server is started. The test is `TestAHostThatDNSDoesNotKnowIsNoOutageUnlessItHasAnswered` in `store/internal/s3store`.

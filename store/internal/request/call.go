@@ -17,6 +17,8 @@ import (
 const (
 	// RetryTimeout is how long a call goes on trying after a failure, unless it makes progress or has more patience.
 	RetryTimeout = time.Minute
+	// unknownHostTimeout lets a server that is started along with its client get its name.
+	unknownHostTimeout = 3 * time.Second
 	// longTransfer is how long a try must have moved bytes for, so that only a few like it fit into RetryTimeout.
 	longTransfer = RetryTimeout / 4
 	// FirstPause limits the random pause after a call's first failure. The limit doubles with each further one.
@@ -261,6 +263,10 @@ func (r *race[T]) failed(ctx context.Context, err error, moved int64) error {
 		r.Kind.client.CloseIdleConnections()
 	}
 	r.noteFailure(ctx, err)
+	if host := r.Kind.client.unknownHost(err); host != "" && time.Since(r.firstFailure) > unknownHostTimeout {
+		// The cause is not wrapped, since a failure to connect counts as an outage.
+		return fmt.Errorf("DNS knows no host called %s: check the spelling of AWS_ENDPOINT_URL_S3 and AWS_REGION, and that the server is started", host)
+	}
 	r.drop(func(other Progress) bool { return r.isOutOfTime() && other.Bytes == 0 })
 	if len(r.tries) > 0 {
 		if errors.Is(err, ErrThrottled) && moved == 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -94,10 +95,21 @@ func (c *Client) IsThrottled() bool {
 	return false
 }
 
+// wasAnswered reports whether the server has ever answered this process, or the one that has started it.
+func (c *Client) wasAnswered() bool { return c.contact.assumed.Load() || c.contact.answers.Load() > 0 }
+
+// unknownHost returns the name of a server that has never answered, if err is DNS's word that there is no such host.
+func (c *Client) unknownHost(err error) string {
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok && lookup.IsNotFound && !c.wasAnswered() {
+		return lookup.Name
+	}
+	return ""
+}
+
 // Patience returns how long a call may go on failing with err.
 func (c *Client) Patience(ctx context.Context, err error) time.Duration {
 	patience, _ := ctx.Value(patienceKey{}).(time.Duration)
-	if !c.contact.assumed.Load() && c.contact.answers.Load() == 0 || errors.Is(err, syscall.ENOSPC) {
+	if !c.wasAnswered() || errors.Is(err, syscall.ENOSPC) {
 		return RetryTimeout
 	}
 	return max(patience, RetryTimeout)

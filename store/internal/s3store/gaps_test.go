@@ -2,7 +2,6 @@ package s3store
 
 import (
 	"errors"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -56,15 +55,5 @@ func TestGapMinutesOfStatus500ForOneFileAreTakenForDamage(t *testing.T) {
 		ends = time.Now().Add(5 * time.Minute)
 		err := b.Publish(request.WithPatience(t.Context(), 20*time.Minute), stagedRows)
 		expectGap(t, errors.Is(err, contract.ErrUnreadable), err)
-	})
-}
-
-// A container's or a cluster's DNS says the same of a server that is only down.
-func TestGapAMisspeltEndpointLooksLikeAnOutage(t *testing.T) {
-	scripted(t, func(*http.Request) (*http.Response, error) {
-		return nil, &net.OpError{Op: "dial", Err: &net.DNSError{Err: "no such host", Name: "mnio", IsNotFound: true}}
-	}, func(t *testing.T, b *Bucket) {
-		_, err := b.List(t.Context(), "")
-		expectGap(t, request.IsUnanswered(err), err)
 	})
 }

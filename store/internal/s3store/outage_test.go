@@ -123,3 +123,25 @@ func TestWorkThatIsGivenUpInAnOutageSaysWhatTheStoreSaid(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostThatDNSDoesNotKnowIsNoOutageUnlessItHasAnswered(t *testing.T) {
+	for name, c := range map[string]struct{ notFound, hasAnswered, isOutage bool }{
+		"a misspelt name":           {notFound: true},
+		"a container that has gone": {notFound: true, hasAnswered: true, isOutage: true},
+		"DNS that is down":          {isOutage: true},
+	} {
+		scripted(t, func(*http.Request) (*http.Response, error) {
+			return nil, &net.OpError{Op: "dial", Err: &net.DNSError{Name: "mnio", IsNotFound: c.notFound}}
+		}, func(t *testing.T, b *Bucket) {
+			if c.hasAnswered {
+				b.client.AssumeReachable()
+			}
+			began := time.Now()
+			_, err := b.Get(t.Context(), "k")
+			took, mayPass := time.Since(began), request.IsUnanswered(err) || errors.As(err, new(*net.OpError))
+			if err == nil || mayPass != c.isOutage || (took > 5*time.Second) != c.isOutage || !strings.Contains(err.Error(), "mnio") {
+				t.Errorf("with %s it ends after %s with %v", name, took, err)
+			}
+		})
+	}
+}
