@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -137,8 +138,21 @@ func (s *server) handle(ctx context.Context, id machine.Conn, raw *listener.Conn
 			d.post(ctx, func() { d.machine.Closed(id, errors.Is(err, io.EOF)) })
 			return
 		}
+		up.Failure = recheckAbsence(up.Failure, raw.RemoteAddr())
 		d.post(ctx, func() { d.machine.Message(id, up) })
 	}
+}
+
+// recheckAbsence blames the worker's machine, and not the job, for a file that only the worker misses.
+func recheckAbsence(f *control.Failure, worker net.Addr) *control.Failure {
+	if f == nil || f.Absent == "" || f.Recovery != control.Fail {
+		return f
+	}
+	if _, err := os.Stat(f.Absent); err != nil {
+		return f
+	}
+	return &control.Failure{Recovery: control.Replace, Reason: fmt.Sprintf("the worker at %s does not find %s, though the coordinator does: "+
+		"mount it on every machine, or put it on S3, and run the same command again", worker, f.Absent)}
 }
 
 var errOtherRun = errors.New("another run has taken its job")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"lockstep/internal/joblog"
@@ -30,6 +31,14 @@ func (w *worker) explainAbsence(err error) error {
 		return d.explain(err)
 	}
 	return err
+}
+
+// absentFile returns the local file that a store has not found, if that is what err says.
+func absentFile(err error) string {
+	if read, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(read, store.ErrNotFound) {
+		return read.Path
+	}
+	return ""
 }
 
 // sharedDirectory is an output that each machine must have mounted. Without the mount, a write would succeed where nobody

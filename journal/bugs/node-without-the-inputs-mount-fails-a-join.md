@@ -8,6 +8,8 @@ If the tables have another mount than the output, one worker on a node without i
 
 **A try that failed.** A local file that is not found was made an ordinary error of the step, so that its worker is replaced. The script then passed. But a node that got every replacement still failed the join, and a file that was really removed no longer failed it at once, as `TestAnInputThatGoesBadFailsTheJobAtOnce` requires.
 
-**Open.** The failure could name the file, and the coordinator replace that worker if it finds the file itself.
+**Fix.** A failure names the local file that was not found, and the coordinator looks for that file itself. If it is gone there too, the job fails at once, as before. Otherwise the failure is an ordinary error of that worker, which is replaced.
 
-**Test.** [Its script](../../test/known/testdata/slow/node-without-the-inputs-mount-fails-a-join.py) is expected to fail.
+**Not chosen.** To replace it without counting, as for the output's mount. Launchers do not know which hosts have the tables, so a job whose nodes all lack them would go on until its round timed out. It fails at the third try, with the machine's address and the file.
+
+**Test.** `TestAFileThatOnlyAWorkerMissesCostsOnlyThatWorker` in `test/api`.

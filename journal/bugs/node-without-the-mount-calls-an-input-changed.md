@@ -6,7 +6,7 @@ If the tables lay on the output's mount, one worker on a node without it failed 
 
 **Cause.** [The fix for lost mounts](one-host-without-its-mount-ends-a-join.md) watched only the output, and a step reads its input first.
 
-**Fix.** If a step fails for an object that is not found, its worker looks for the output's folder. Without that, it is replaced and nothing is held against its work. A node that has the output, and lacks another mount with the tables, still fails the job.
+**Fix.** If a step fails for an object that is not found, its worker looks for the output's folder. Without that, it is replaced and nothing is held against its work. [Another mount with the tables](node-without-the-inputs-mount-fails-a-join.md) needed a fix of its own.
 
 **Cost.** None.
 

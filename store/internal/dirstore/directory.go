@@ -157,7 +157,7 @@ func (d Directory) ReadAt(ctx context.Context, o contract.Object, p []byte, offs
 			if link, err := os.Lstat(name); err == nil && o.Version == version(link) {
 				return fmt.Errorf("%s is a symbolic link whose target is gone, so restore that or remove the link: %w", name, contract.ErrNotFound)
 			}
-			return fmt.Errorf("%s: %w", name, backend.NotFound(o))
+			return &fs.PathError{Op: "read", Path: name, Err: backend.NotFound(o)}
 		} else if err != nil {
 			return err
 		}
