@@ -25,7 +25,8 @@ func genCommand() *cobra.Command {
 		Short: "Generate tables to join",
 		Long: `Writes two Parquet tables, OUT/variants and OUT/samples. The same seed gives the
 same rows. With --workers, they do the writing. Lockstep reads no table that
-gen has not finished. The workloads are:
+gen has not finished. The same command finishes such tables, but takes as long
+as a new one, since it checks the files that are there. The workloads are:
 
   nightly    unsorted rows that hardly compress; join on sample_id
   annotated  calls sorted by position, with a wide annotation; join on sample_id
@@ -37,7 +38,10 @@ gen has not finished. The workloads are:
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			spec.Out = store.Absolute(spec.Out)
 			if !cmd.Flags().Changed("seed") {
-				spec.Seed = uint64(rand.Uint32())
+				var found bool
+				if spec.Seed, found = spec.UnfinishedSeed(cmd.Context()); !found {
+					spec.Seed = uint64(rand.Uint32())
+				}
 			}
 			if err := spec.Check(cmd.Context()); err != nil {
 				return refusal{err}
@@ -71,7 +75,7 @@ gen has not finished. The workloads are:
 	flags.StringVar((*string)(&spec.Workload), "workload", string(workload.Nightly), fmt.Sprint("one of ", workload.Names))
 	flags.Int64Var(&spec.Variants, "variants", 0, "rows in the large table")
 	flags.Int64Var(&spec.Samples, "samples", 0, "rows in the small table; nightly has 3 to every 20 variants")
-	flags.Uint64Var(&spec.Seed, "seed", 0, "seed (default: a new one)")
+	flags.Uint64Var(&spec.Seed, "seed", 0, "seed (default: that of unfinished tables, or a new one)")
 	flags.StringVar((*string)(&spec.Keys), "keys", "", fmt.Sprintf("how keys are spread, one of %v (default: zipf for nightly, otherwise uniform)", workload.Shapes))
 	flags.Int64Var(&spec.Share, "share", 0, "repeat keys within so many variants as the main job does within one worker's 6 million (default: as the samples make them)")
 	flags.Int64Var(&spec.FileRows, "file-rows", 0, "rows in a file (default: a million, or more for a huge table)")

@@ -10,4 +10,4 @@ If a launcher's node lacked the shared mount, `gen` wrote that node's files into
 
 **Cost.** Two listings.
 
-**Test.** `TestATableThatLacksAFileIsNeitherReadNorAddedTo` in `internal/programs/workload`.
+**Test.** `TestATableThatLacksAFileIsNeitherReadNorAddedToByAnotherGen` in `internal/programs/workload`.

@@ -6,8 +6,8 @@ If other tables had been copied over an interrupted `gen`'s, its repeat reported
 
 **Cause.** [A repeated `gen`](interrupted-gen-leaves-half-a-table.md) had been made to go on with unfinished tables. It took any file with one of its names for its own.
 
-**Fix.** That is undone: a place with any file is refused.
+**Fix.** That was undone. A repeat now compares the bytes of each file that it finds with those that it makes, and refuses a place with any other name.
 
 **Cost.** None.
 
-**Test.** `TestATableThatLacksAFileIsNeitherReadNorAddedTo` in `internal/programs/workload`.
+**Test.** `TestARepeatedGenTakesNoOtherFileForItsOwn` in `internal/programs/workload`.

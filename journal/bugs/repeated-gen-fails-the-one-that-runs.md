@@ -6,8 +6,8 @@ A second, equal `gen` discarded the uploads of the first.
 
 **Cause.** [A repeated `gen`](interrupted-gen-leaves-half-a-table.md) had been made to go on with unfinished tables. It could not tell a running one from an interrupted one.
 
-**Fix.** That is undone: a place with any file is refused.
+**Fix.** That was undone. Now a `gen` whose upload has gone makes that file once more.
 
 **Cost.** None.
 
-**Test.** `TestATableThatLacksAFileIsNeitherReadNorAddedTo` in `internal/programs/workload`.
+**Test.** `TestAFileWhoseUploadIsDiscardedIsMadeAgain` in `internal/programs/workload`.

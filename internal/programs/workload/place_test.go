@@ -26,7 +26,7 @@ func joinTables(t *testing.T, spec workload.Spec) error {
 	return run(t, join.Program, join.Args{Left: spec.Out + "/variants", Right: spec.Out + "/samples", On: spec.Workload.Key()})
 }
 
-func TestATableThatLacksAFileIsNeitherReadNorAddedTo(t *testing.T) {
+func TestATableThatLacksAFileIsNeitherReadNorAddedToByAnotherGen(t *testing.T) {
 	spec, losing := workload.Spec{Out: t.TempDir(), Variants: 300, Samples: 45, Seed: 5, FileRows: 100}, workload.Program
 	losing.Step = func(ctx context.Context, r *lockstep.Round) error {
 		return errors.Join(workload.Program.Step(ctx, r), os.Remove(spec.Out+"/variants/part-00001.parquet"))
@@ -38,6 +38,7 @@ func TestATableThatLacksAFileIsNeitherReadNorAddedTo(t *testing.T) {
 	if err := joinTables(t, spec); err == nil || !strings.Contains(err.Error(), "has not finished") {
 		t.Errorf("the join ended with %v", err)
 	}
+	spec.Seed++
 	if err := spec.Check(t.Context()); err == nil || !strings.Contains(err.Error(), "has not finished") {
 		t.Errorf("the next gen gets %v", err)
 	}
@@ -58,5 +59,46 @@ func TestARefusedGenLeavesNoMarkAndNeitherDoesAFinishedOne(t *testing.T) {
 	}
 	if err := errors.Join(workload.Generate(t.Context(), spec), joinTables(t, spec)); err != nil {
 		t.Error(err)
+	}
+}
+
+// interrupted returns a gen that has written all but its last file.
+func interrupted(t *testing.T) workload.Spec {
+	spec, stopping := workload.Spec{Out: t.TempDir(), Variants: 300, Samples: 45, Seed: 5, FileRows: 100}, workload.Program
+	stopping.Step = func(ctx context.Context, r *lockstep.Round) error {
+		return lockstep.Fatal(errors.Join(workload.Program.Step(ctx, r), os.Remove(spec.Out+"/variants/part-00002.parquet"), errors.New("stopped")))
+	}
+	if run(t, stopping, spec) == nil {
+		t.Fatal("it was not stopped")
+	}
+	return spec
+}
+
+func TestTheSameGenFinishesItsTables(t *testing.T) {
+	spec := interrupted(t)
+	if seed, found := spec.UnfinishedSeed(t.Context()); seed != spec.Seed || !found {
+		t.Errorf("its seed is %d", seed)
+	}
+	if err := errors.Join(spec.Check(t.Context()), workload.Generate(t.Context(), spec), joinTables(t, spec)); err != nil {
+		t.Error(err)
+	}
+	if _, found := spec.UnfinishedSeed(t.Context()); found || spec.Check(t.Context()) == nil {
+		t.Error("finished tables are taken for unfinished ones")
+	}
+}
+
+func TestARepeatedGenTakesNoOtherFileForItsOwn(t *testing.T) {
+	for name, reason := range map[string]string{"part-00000.parquet": "another file has that name", "part-00003.parquet": "cannot go on"} {
+		spec := interrupted(t)
+		if err := os.Rename(spec.Out+"/variants/part-00001.parquet", spec.Out+"/variants/"+name); err != nil {
+			t.Fatal(err)
+		}
+		err := spec.Check(t.Context())
+		if err == nil {
+			err = workload.Generate(t.Context(), spec)
+		}
+		if err == nil || !strings.Contains(err.Error(), reason) || joinTables(t, spec) == nil {
+			t.Errorf("beside another %s, it ends with %v", name, err)
+		}
 	}
 }

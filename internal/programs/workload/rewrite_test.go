@@ -18,7 +18,9 @@ func TestAReplacementAcceptsTheFilesThatItsPredecessorWrote(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := spec.write(t.Context(), occupied{out}, spec.files(), func(int64) {}); err != nil {
-		t.Error(err)
+	for _, s := range []store.Store{out, occupied{out}} {
+		if err := spec.write(t.Context(), s, spec.files(), func(int64) {}); err != nil {
+			t.Error(err)
+		}
 	}
 }

@@ -100,7 +100,7 @@ func (s Spec) Check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.checkPlace(ctx, out, 0)
+	return s.checkPlace(ctx, out)
 }
 
 // Generate writes both tables from this process, on all of its cores.
@@ -162,7 +162,11 @@ func (s Spec) write(ctx context.Context, out store.Store, files []file, advance 
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, f := range files {
 		group.Go(func() error {
-			if err := s.writeFile(ctx, out, f); err != nil {
+			err := s.writeFile(ctx, out, f)
+			if errors.Is(err, store.ErrNotFound) { // The same gen, run beside this one, has discarded the upload as it ended.
+				err = s.writeFile(ctx, out, f)
+			}
+			if err != nil {
 				return fmt.Errorf("writing %s: %w", out.URL(f.key), err)
 			}
 			advance(f.to - f.from)
@@ -201,8 +205,15 @@ func (s Spec) writeFile(ctx context.Context, out store.Store, f file) error {
 		return err
 	}
 	err = out.Publish(ctx, staged)
-	if errors.Is(err, store.ErrExists) { // This rank's last worker wrote the same rows.
+	if !errors.Is(err, store.ErrExists) && !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	// An earlier worker or command may have written the same bytes.
+	switch store.ReadBack(ctx, out, staged) {
+	case store.Sound:
 		return out.Discard(ctx, []store.Staged{staged})
+	case store.Damaged:
+		return errors.New("another file has that name: remove the tables, and begin again")
 	}
 	return err
 }
