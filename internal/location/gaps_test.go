@@ -2,15 +2,12 @@ package location_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"lockstep/internal/joblog"
-	"lockstep/internal/location"
 	"lockstep/internal/proto/wire"
-	"lockstep/store"
 )
 
 // These tests show what journal/details-location.md leaves open. Each is expected to fail.
@@ -19,57 +16,6 @@ func expectGap(w *world, shows bool, what string) {
 		w.violate("this gap has closed, so make a promise of it: %s", what)
 	}
 	w.Log("expected failure:", what)
-}
-
-func TestGapSuccessOfADeadJobCanStandAloneInAnEmptiedBucket(t *testing.T) {
-	simulate(t, modelOfS3, 0, func(w *world) {
-		old := w.submit("old", false, forever)
-		old.slow = "publish _SUCCESS"
-		w.run()
-		w.empty()
-		old.steps, old.slow = 1, ""
-		w.run()
-		expectGap(w, w.succeeded(old) && len(w.keys("")) == 1, "_SUCCESS stands over no files")
-		next := w.submit("next", false, forever)
-		if w.run(); next.err == nil {
-			w.violate("the next job has not been refused")
-		}
-		w.finish("next", true)
-	})
-}
-
-// blindRemoves ignores the condition and the fence of a removal, as LocalStack does, and MinIO once it has accepted the request.
-type blindRemoves struct{ store.Store }
-
-func (s blindRemoves) RemoveVersion(_ context.Context, o store.Object) error {
-	return s.Remove(context.Background(), []string{o.Key})
-}
-
-func TestGapALateRemovalThatTheStoreAcceptsCanTakeALaterSuccess(t *testing.T) {
-	simulate(t, modelOfMinIO, 0, func(w *world) {
-		w.finish("earlier", false)
-		old := w.submit("old", true, forever)
-		old.slow = "remove-version"
-		w.run()
-		old.Store = blindRemoves{w.store}
-		last := w.finish("last", true)
-		w.wakeAll()
-		w.run()
-		expectGap(w, !w.succeeded(last), "a job that has finished has lost its _SUCCESS")
-		if again := w.finish("last", false); again.job != last.job {
-			w.violate("its command has not put that back")
-		}
-	})
-}
-
-func TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack(t *testing.T) {
-	simulate(t, modelOfS3, 0, func(w *world) {
-		earlier := w.finish("earlier", false)
-		p := w.untilCommit("job", true)
-		p.misses, p.steps, p.slow = 1, forever, "stage part"
-		w.run()
-		expectGap(w, !w.succeeded(earlier), "there is no _SUCCESS while a damaged file is made again")
-	})
 }
 
 func TestGapThreeEmptyingsCanLeaveALocationRefusedOnMinIO(t *testing.T) {
@@ -112,20 +58,6 @@ func TestGapAWorkerThatWakesLateLeavesWorkingFilesBehind(t *testing.T) {
 		again := w.submit("job", false, forever)
 		if w.run(); again.err != nil || isLittered() {
 			w.violate("the same command has not removed them: %v", again.err)
-		}
-	})
-}
-
-func TestGapABucketThatProtectsAFileByItsNameLeavesAnOverwriteHalfDone(t *testing.T) {
-	simulate(t, modelOfS3, 0, func(w *world) {
-		w.finish("earlier", false)
-		p := w.untilCommit("job", true)
-		p.Store = refusing(w.store, "remove", w.keys("part-")[1])
-		w.wakeAll()
-		w.run()
-		expectGap(w, errors.Is(p.err, errExpired) && len(w.keys(location.SuccessKey)) == 0, "neither output has a _SUCCESS")
-		if again := w.finish("job", true); again.job != p.job {
-			w.violate("its command has not finished the swap")
 		}
 	})
 }

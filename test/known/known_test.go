@@ -4,6 +4,8 @@
 // Those in testdata/slow take long, need much memory or root, or depend on chance or timing.
 // So CI leaves them out, and "make known" runs them.
 //
+// Those in testdata/limits show a limit that the documents state, and pass.
+//
 // The other known issues have tests whose names begin with TestGap.
 package known
 
@@ -33,7 +35,8 @@ var byChance = map[string]bool{
 	"queued-data-starves-the-control-connection.py":     true,
 }
 
-func TestKnownIssuesStillShow(t *testing.T) {
+// runScripts runs those that some patterns below testdata match, and has each result judged.
+func runScripts(t *testing.T, patterns []string, judge func(t *testing.T, script string, result command.Result)) {
 	root, _ := filepath.Abs("../..") // The build says what is wrong.
 	server, err := s3server.Program()
 	if err != nil {
@@ -41,30 +44,49 @@ func TestKnownIssuesStillShow(t *testing.T) {
 	}
 	here := filepath.Join(root, "test/known/testdata")
 	env := []string{"CASE_BINARY=" + command.Binary(t), "CASE_VERSITYGW=" + server, "PYTHONPATH=" + here + "/harness:" + root + "/python/src"}
-	scripts, _ := filepath.Glob(here + "/*.py")
+	for _, pattern := range patterns {
+		scripts, _ := filepath.Glob(filepath.Join(here, pattern))
+		for _, script := range scripts {
+			t.Run(filepath.Base(script), func(t *testing.T) {
+				t.Parallel()
+				cmd := command.New(t.Context(), command.Python(t), env, "-B", script)
+				cmd.Dir = root
+				result, err := command.Wait(cmd)
+				if err != nil {
+					t.Fatal(err)
+				}
+				judge(t, filepath.Base(script), result)
+			})
+		}
+	}
+}
+
+func TestLimitsAreAsStated(t *testing.T) {
+	t.Parallel()
+	runScripts(t, []string{"limits/*.py"}, func(t *testing.T, _ string, result command.Result) {
+		if result.Status != holds {
+			t.Error(result)
+		}
+	})
+}
+
+func TestKnownIssuesStillShow(t *testing.T) {
+	t.Parallel()
+	patterns := []string{"*.py"}
 	if *slow {
-		more, _ := filepath.Glob(here + "/slow/*.py")
-		scripts = append(scripts, more...)
+		patterns = append(patterns, "slow/*.py")
 	}
-	for _, script := range scripts {
-		t.Run(filepath.Base(script), func(t *testing.T) {
-			t.Parallel()
-			cmd := command.New(t.Context(), command.Python(t), env, "-B", script)
-			cmd.Dir = root
-			result, err := command.Wait(cmd)
-			switch {
-			case err != nil:
-				t.Fatal(err)
-			case result.Status == showsBug && strings.Contains(result.Stdout, "BUG: "):
-				t.Log("expected failure:", result.Stdout)
-			case result.Status == cannotTell:
-				t.Errorf("the script has not reached its bug, so mend it: %s", result)
-			case result.Status == holds && byChance[filepath.Base(script)]:
-			case result.Status == holds:
-				t.Errorf("this bug no longer shows, so take it off the known issues: %s", result)
-			default:
-				t.Error(result)
-			}
-		})
-	}
+	runScripts(t, patterns, func(t *testing.T, script string, result command.Result) {
+		switch {
+		case result.Status == showsBug && strings.Contains(result.Stdout, "BUG: "):
+			t.Log("expected failure:", result.Stdout)
+		case result.Status == cannotTell:
+			t.Errorf("the script has not reached its bug, so mend it: %s", result)
+		case result.Status == holds && byChance[script]:
+		case result.Status == holds:
+			t.Errorf("this bug no longer shows, so take it off the known issues: %s", result)
+		default:
+			t.Error(result)
+		}
+	})
 }
