@@ -156,6 +156,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [empty-file-blanks-a-nested-column](empty-file-blanks-a-nested-column.md): A file with no rows, and another type inside a list, map or struct, turned the other files' values into NULLs.
 - [empty-page-lets-an-overwrite-replace-later-work](empty-page-lets-an-overwrite-replace-later-work.md): If each listing began with an empty page, as S3's API allows, an `--overwrite` that was held up replaced a later command's output.
 - [empty-pages-are-followed-for-ever](empty-pages-are-followed-for-ever.md): A listing never ends if the store sends empty pages with new tokens without end.
+- [empty-part-of-a-sort-has-no-room](empty-part-of-a-sort-has-no-room.md): The empty parts of a divided sort had rounds, and a shortage in one failed the job.
 - [empty-success-refuses-its-job](empty-success-refuses-its-job.md): A `_SUCCESS` that the store had emptied or cut made its own job's command refuse.
 - [empty-table-name-reads-the-root](empty-table-name-reads-the-root.md): A table with no name was taken to be the root of the file system.
 - [empty-table-refuses-ordered-categories](empty-table-refuses-ordered-categories.md): Ordered categories cannot be compared beside those of a table with no rows.

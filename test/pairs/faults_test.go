@@ -15,6 +15,7 @@ import (
 	"lockstep"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/exactjson"
 	"lockstep/internal/proto/control"
 )
@@ -131,6 +132,7 @@ func (f *faults) force(s *lockstep.Saved) *plan.Result {
 		return nil
 	}
 	switch {
+	case task.Query.Tables[skew.Build].Rows == 1: // A job must fail if one row has no room. No table of these jobs has such a row.
 	case aim == fallBack && has(task, plan.Scanning):
 		f.shortages--
 		return &plan.Result{Left: plan.Unanswered, Refused: true}

@@ -66,9 +66,21 @@ func (p *step) seesKeys() bool {
 // canMatch is false if the build table is empty.
 func (p *step) canMatch() bool { return p.Sides[skew.Build].Rows > 0 }
 
-// mustRead is false if the footers show that a join gives nothing, and how many rows have no partner.
+// gathersNothing reports whether the step sorts or groups an empty part of a spool. A set that is divided may have many of those.
+func (p *step) gathersNothing() bool {
+	if t := p.tables[skew.Build]; !t.Spooled || t.Rows > 0 || len(p.spec.Loaded) == 0 {
+		return false
+	}
+	first := p.spec.Loaded[0]
+	return first.Sort != nil || first.Merge != nil && len(first.Merge.Groups) > 0
+}
+
+// mustRead is false if the footers show that the step gives nothing, and how many of a join's rows have no partner.
 func (p *step) mustRead() bool {
-	if !p.joins() || p.canMatch() && p.Sides[skew.Probe].Rows > 0 {
+	if !p.joins() {
+		return !p.gathersNothing()
+	}
+	if p.canMatch() && p.Sides[skew.Probe].Rows > 0 {
 		return true
 	}
 	side := skew.Probe

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"lockstep"
 	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/front/query"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/planner"
@@ -225,4 +227,32 @@ func TestASetIsDividedIfOneOfItsBucketsOutlastsAWorker(t *testing.T) {
 			w.expect(append(pairs, alone...), 0)
 		})
 	})
+}
+
+// Such a part cannot be divided, so a shortage in its round would fail the job. One is reported for the first set, and for any empty part.
+func TestTheEmptyPartsOfADividedSetHaveNoRounds(t *testing.T) {
+	for _, sql := range []string{"SELECT * FROM a ORDER BY n0 DESC", "SELECT DISTINCT * FROM a"} {
+		t.Run(sql, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, lockstep.ExchangeDirect)
+			want, divided := w.scan(3, func(i int64) row { return row{-i} }).rows, 0
+			w.Memory = plan.GiB
+			w.ask(sql)
+			w.runAs(lockstep.Program{Elastic: true, Plan: func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+				if s.Round > 0 {
+					task := taskOf(s.Plan.Common)
+					scale, rows := task.Query.Sets[flow.Own].Scale, task.Query.Tables[skew.Build].Rows
+					if scale == 1 || scale > 1 && rows == 0 {
+						divided++
+						s.Reports[0] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: 8 * plan.PartitionRoom(s.Memory), Memory: s.Memory}})
+					}
+				}
+				return query.Plan(ctx, s)
+			}})
+			if divided == 0 {
+				t.Error("no set was divided")
+			}
+			w.expect(want, len(want)*strings.Count(sql, "ORDER BY"))
+		})
+	}
 }
