@@ -42,3 +42,10 @@ func TestAHotKeyIsShuffledWithTheBuffersOfALargeJob(t *testing.T) {
 	}
 	c.check(t, c.start(t, program))
 }
+
+// The planner would give these rows two matchers, each of which holds copies of one.
+func TestWorkersOfALargeJobSendRowsOf24MiBInOneGiB(t *testing.T) {
+	c := trial{left: rowsOf(8, unique), right: rowsOf(70, unique), args: join.Args{Plan: join.PlanShuffle}, options: locksteptest.Options{Ranks: 2, Memory: gib}}
+	c.left.padBytes, c.left.fileRows = func(int) int { return 24 * mib }, 1
+	c.check(t, c.start(t, join.Program))
+}

@@ -595,7 +595,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rounds-that-are-mostly-loading](rounds-that-are-mostly-loading.md): Rounds that were nearly all loading grew by only 18% each, and each cost another load.
 - [rounds_shrink_for_ever](rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
 - [row-group-numbers-wrap](row-group-numbers-wrap.md): An output file could have more row groups than its footer can number.
-- [row-of-24-mib-has-no-room-in-1-gib](row-of-24-mib-has-no-room-in-1-gib.md): With `--memory 1GiB`, a shuffle can fail on rows of 20 MiB, below the stated 24.
+- [row-of-24-mib-has-no-room-in-1-gib](row-of-24-mib-has-no-room-in-1-gib.md): With `--memory 1GiB`, a shuffle failed on rows of 20 MiB, below the stated 24.
 - [row-over-a-message](row-over-a-message.md): A row that no message or page could hold was tried again by one worker after another.
 - [rows-only-calls-another-decimal-storage-wrong](rows-only-calls-another-decimal-storage-wrong.md): `verify --rows-only` called a right output wrong for the way it stored a decimal.
 - [run-skips-the-programs-check](run-skips-the-programs-check.md): `lockstep run` never called a Go program's `Check`, so a job that should have been refused ran, and with `--overwrite` replaced an output.

@@ -107,8 +107,14 @@ const (
 	MatcherCopies  = 7
 )
 
-// MostMatchers bounds Sizes.Matchers.
-func MostMatchers(memory int64) int { return int(min(max(memory/(512*MiB), 1), 8)) }
+// largeRow is the size of a row that workers of 1 GiB or more can send each other, if their sets are small.
+const largeRow = 24 * MiB
+
+// MostMatchers bounds Sizes.Matchers. Each holds copies of a row, so there are no more than leave room for a largeRow.
+func MostMatchers(memory int64) int {
+	copies := (Budget{}.rowRoom(memory) - ExchangeBytes) / largeRow
+	return max(min(int(memory/(512*MiB)), (copies-ExchangeCopies)/MatcherCopies, 8), 1)
+}
 
 // A Budget is what a rank's buckets are expected to need. Its methods take the memory that the worker
 // really has, so that a job that fails for want of room can be resumed with more.
@@ -143,10 +149,15 @@ func (b Budget) BuildRoom(memory int64) float64 {
 	return b.Room(memory) - float64(shared-least)
 }
 
+// rowRoom is the pipeline's memory, and what the buckets leave.
+func (b Budget) rowRoom(memory int64) int {
+	return int(lockstep.ProgramMemory(memory)/4 + b.SpareRoom(memory))
+}
+
 // LargestRow returns the size of a row whose copies fit in the pipeline's memory and in what the estimated buckets leave.
 func (b Budget) LargestRow(memory int64, matchers int, travels bool) int {
 	b.Outgrown = 0 // A few large rows can be the cause of that, and must not be refused for it.
-	room, copies := int(lockstep.ProgramMemory(memory)/4+b.SpareRoom(memory)), MatcherCopies*matchers
+	room, copies := b.rowRoom(memory), MatcherCopies*matchers
 	if travels {
 		room, copies = room-ExchangeBytes, copies+ExchangeCopies
 	}

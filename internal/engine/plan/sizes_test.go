@@ -17,3 +17,16 @@ func TestAPartitionedOutputUsesTheMemoryThatAResumeAdds(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkersOfOneGiBOrMoreCanSendARowOf24MiBWithAllTheirMatchers(t *testing.T) {
+	for memory := int64(GiB); memory <= 10*GiB; memory += 64 * MiB {
+		if largest := (Budget{}).LargestRow(memory, MostMatchers(memory), true); largest < 24*MiB {
+			t.Errorf("with %d MiB a row may have %d KiB", memory/MiB, largest/KiB)
+		}
+	}
+	for memory, want := range map[int64]int{64 * MiB: 1, 2 * GiB: 4, 4 * GiB: 8, 10 * GiB: 8} {
+		if got := MostMatchers(memory); got != want {
+			t.Errorf("%d MiB have %d matchers", memory/MiB, got)
+		}
+	}
+}
