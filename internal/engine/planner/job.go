@@ -51,6 +51,8 @@ import (
 // A job is all that the coordinator knows of a query between two rounds. It
 // travels in each round's plan, so any coordinator can carry on from the log. It keeps nothing that no later step needs.
 type job struct {
+	// Source is the lockstep.SourceHash of the planner that began it. Another may mean something else by the same state.
+	Source  string
 	Setting setting
 	// Tables and Spools are those that are still to be read, by their numbers. A spool is the plan.Done.Where of its sinks.
 	Tables map[int]*Table
@@ -226,10 +228,17 @@ func unpack(packed []byte, value any) error {
 	return gob.NewDecoder(flate.NewReader(bytes.NewReader(packed))).Decode(value)
 }
 
+// Only a program that wraps a join or a query, and has a Version of its own, gets this far with another source.
+var errOtherSource = errors.New("another version of Lockstep planned this join or query: finish it with that version, or begin again with --overwrite")
+
 // resume returns the job as it was when it made the last plan, but for its cap.
 func resume(s *lockstep.Saved, leastCap int64) (*job, error) {
 	j, catalogs := newJob(s), map[int]catalog{}
+	j.Source = "" // which a state without one would leave as it is
 	err := errors.Join(unpack(s.Plan.State, j), unpack(s.Plan.Constant, &catalogs))
+	if j.Source != lockstep.SourceHash() {
+		return nil, lockstep.Fatal(errors.Join(errOtherSource, err))
+	}
 	for number, t := range j.Tables {
 		t.Catalog = catalogs[number]
 	}
@@ -252,7 +261,7 @@ func resume(s *lockstep.Saved, leastCap int64) (*job, error) {
 
 func newJob(s *lockstep.Saved) *job {
 	return &job{
-		Setting: setting{saved: s, realMemory: s.Memory}, Tables: map[int]*Table{}, Spools: map[int][][]byte{},
+		Source: lockstep.SourceHash(), Setting: setting{saved: s, realMemory: s.Memory}, Tables: map[int]*Table{}, Spools: map[int][][]byte{},
 		Totals: totals{Speeds: map[string]speed{}}, plan: lockstep.Plan{Notes: map[string]any{}},
 	}
 }

@@ -752,3 +752,19 @@ func TestCaseRoundsDoNotShrinkToNothing(t *testing.T) {
 	}
 	t.Errorf("after %d rounds the job has %d of %d rows done, and the last round gave its ranks %v", mostRounds, h.saved.Plan.Done, h.saved.Plan.Total, rows)
 }
+
+// Release 0.1.0 logged no source, and could number a table's rows in an order of its own.
+func TestAJobThatAnotherSourcePlannedIsNotContinued(t *testing.T) {
+	for _, source := range []string{"", "another"} {
+		h := rehearse(t, 4, plan.GiB, [2]int{1, 4})
+		j, err := resume(&h.saved, 0)
+		must(t, err)
+		var changed lockstep.Plan
+		j.Source = source
+		must(t, j.encode(&changed))
+		h.saved.Plan.State = changed.State
+		if _, err := h.next(t); !errors.Is(err, errOtherSource) {
+			t.Errorf("with the source %q: %v", source, err)
+		}
+	}
+}
