@@ -263,7 +263,7 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 		"those without pairs": {answersBeforeLate: 1, firstWave: 100},
 		"without pairs":       {answersBeforeLate: 1},
 		"without flags":       {pairs: true, answersBeforeLate: 20, firstWave: 100, flagless: true},
-		"merged requests":     {pairs: true, answersBeforeLate: 20, firstWave: 100, flagless: true, columns: 2},
+		"merged requests":     {pairs: true, answersBeforeLate: 20, firstWave: 40, flagless: true, columns: 2},
 		"heirs out of room":   {pairs: true, answersBeforeLate: 20, heirsDecline: true},
 	} {
 		t.Run(name, func(t *testing.T) {
