@@ -87,8 +87,9 @@ const (
 	WriteSigma = 0.49
 	// ConnectionRate is the bytes a second of one request.
 	ConnectionRate = 80e6
-	// PrefixReads is how many S3 answers in a second under one prefix.
-	PrefixReads = 5500
+	// PrefixReads and PrefixWrites are how many S3 answers in a second under one prefix.
+	PrefixReads  = 5500
+	PrefixWrites = 3500
 )
 
 // TwoLevelsFrom is the number of ranks from which an exchange through the store goes along the rows of a grid and then down its columns.

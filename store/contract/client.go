@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Access says how to ask the buckets for which the AWS settings are not enough. journal/each-buckets-own-way.md has the reasons.
@@ -51,6 +52,10 @@ type Limits struct {
 	// Starting at two saved the slice about 160 refused requests. It is off because it only delays a process that is alone;
 	// workers set it. See journal/large-requests.md.
 	Window int
+	// FlushInterval is the least time from one part of an upload to the next that Flush starts. S3 refuses a part only once it has
+	// crossed the link, so processes that share a prefix should keep within their share of its writes. Full parts do not wait.
+	// It is off because it only delays a process that is alone; workers set it. See journal/paced-writes.md.
+	FlushInterval time.Duration
 }
 
 // Counts is what a client has asked of its stores. Reads, Writes and Lists

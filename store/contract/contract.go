@@ -84,7 +84,8 @@ type Store interface {
 // the background with bounded memory.
 type Upload interface {
 	io.Writer
-	// Flush starts to send what is buffered, if that is at least a third of a part.
+	// Flush starts to send what is buffered, if that is at least a third of a part. It does so
+	// later if the client's FlushInterval has not passed, and returns at once.
 	Flush()
 	// Finish returns once all that was written is durable.
 	Finish() (Staged, error)

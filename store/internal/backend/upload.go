@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -50,11 +51,16 @@ type Upload struct {
 	key     string
 	hash    *xxh3.Hasher
 	sums    Summer // or nil
+	sending sync.WaitGroup
+	ended   sync.Once
+
+	mu      sync.Mutex // for the rest, which a flush that was put off changes too
 	size    int64
 	filling Part
 	flushed bool // at any time
-	sending sync.WaitGroup
-	ended   sync.Once
+	// No flush sends a part before due. putOff says that one waits for that time.
+	due    time.Time
+	putOff bool
 }
 
 var errUploadEnded = errors.New("the upload has ended")
@@ -66,6 +72,8 @@ func NewUpload(ctx context.Context, c *request.Client, key string, to sink, sums
 }
 
 func (u *Upload) Write(p []byte) (int, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	written := 0
 	for written < len(p) && u.ctx.Err() == nil {
 		used := int((u.size - u.filling.Offset) % request.ChunkSize)
@@ -97,8 +105,26 @@ func (u *Upload) isFull() bool {
 }
 
 func (u *Upload) Flush() {
-	if u.flushed = true; u.buffered() >= request.LeastFlushed(u.budget.PartSize) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.flushed = true
+	u.flush()
+}
+
+// flush never makes the writer wait for its turn. What is written meanwhile goes into the same part.
+func (u *Upload) flush() {
+	switch wait := time.Until(u.due); {
+	case u.putOff || u.ctx.Err() != nil || u.buffered() < request.LeastFlushed(u.budget.PartSize):
+	case wait <= 0:
 		u.send(u.buffered())
+	default:
+		u.putOff = true
+		time.AfterFunc(wait, func() {
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			u.putOff = false
+			u.flush()
+		})
 	}
 }
 
@@ -114,6 +140,7 @@ func (u *Upload) send(size int64) {
 		u.budget.Parts.Give()
 		return
 	}
+	u.due = time.Now().Add(u.budget.FlushInterval)
 	var summed <-chan struct{}
 	if u.sums != nil {
 		summed = u.sums.Add(p.Data)
@@ -137,9 +164,11 @@ func (u *Upload) send(size int64) {
 }
 
 func (u *Upload) Finish() (contract.Staged, error) {
+	u.mu.Lock()
 	if len(u.filling.Data) > 0 || u.size == 0 {
 		u.send(u.buffered())
 	}
+	u.mu.Unlock()
 	u.sending.Wait()
 	if err := context.Cause(u.ctx); err != nil {
 		u.Abort()
@@ -156,8 +185,10 @@ func (u *Upload) Finish() (contract.Staged, error) {
 func (u *Upload) Abort() {
 	u.ended.Do(func() {
 		u.cancel(errUploadEnded)
-		u.sending.Wait()
+		u.mu.Lock()
 		u.filling.Data = nil
+		u.mu.Unlock()
+		u.sending.Wait()
 		u.Sink.Remove()
 	})
 }

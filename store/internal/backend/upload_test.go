@@ -66,3 +66,29 @@ func TestASpurtThatIsFlushedLeavesNothingBehindIfThereIsMemoryForIt(t *testing.T
 		})
 	}
 }
+
+func TestFlushesKeepTheirIntervalWithoutHoldingUpTheWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spurt, pause = 6 << 20, 150 * time.Millisecond
+		data := make([]byte, 5*spurt)
+		_, _ = rand.Read(data)
+		to, began := &slowSink{T: t, written: data}, time.Now()
+		u := NewUpload(t.Context(), request.NewClient(contract.Limits{FlushInterval: 400 * time.Millisecond}), "key", to, nil)
+		for some := range slices.Chunk(data, spurt) {
+			_, _ = u.Write(some)
+			u.Flush()
+			time.Sleep(pause)
+		}
+		if took := time.Since(began); took != 5*pause {
+			t.Errorf("the writer took %v", took)
+		}
+		time.Sleep(pause) // The last part is due by then, with no further call.
+		synctest.Wait()
+		if want := [16]int64{6, 12, 12}; to.mebibytes != want {
+			t.Errorf("the parts have %v MiB, not %v", to.mebibytes, want)
+		}
+		if staged, err := u.Finish(); err != nil || staged.Size != int64(len(data)) {
+			t.Errorf("the upload has %d bytes: %v", staged.Size, err)
+		}
+	})
+}

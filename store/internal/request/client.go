@@ -67,13 +67,14 @@ const (
 
 // Budget enforces Limits.
 type Budget struct {
-	Connections PrioritySemaphore
-	Parts       PrioritySemaphore   // of uploads, that are being sent
-	PartBytes   *semaphore.Weighted // of those
-	PartSize    int64               // a multiple of ChunkSize
-	LongestPart int64               // the same, for an upload that is flushed
-	OnePart     bool                // is all that there is memory for, so none is filled while one is sent
-	rate        float64             // of the link, or zero
+	Connections   PrioritySemaphore
+	Parts         PrioritySemaphore   // of uploads, that are being sent
+	PartBytes     *semaphore.Weighted // of those
+	PartSize      int64               // a multiple of ChunkSize
+	LongestPart   int64               // the same, for an upload that is flushed
+	OnePart       bool                // is all that there is memory for, so none is filled while one is sent
+	FlushInterval time.Duration
+	rate          float64 // of the link, or zero
 }
 
 // usableRate is the most bytes a second that one request can count on.
@@ -115,7 +116,7 @@ func (c *Client) SetLimits(l contract.Limits) {
 		Connections: newPrioritySemaphore(connections),
 		Parts:       newPrioritySemaphore(min(connections/2, int(memory/size)-1)), PartSize: size,
 		PartBytes: semaphore.NewWeighted(max(memory-longest, longest)), LongestPart: longest,
-		OnePart: memory < 2*size, rate: float64(l.LinkRate),
+		OnePart: memory < 2*size, FlushInterval: l.FlushInterval, rate: float64(l.LinkRate),
 	})
 }
 
