@@ -38,7 +38,7 @@ Two things were seen by reading: a transport's error quotes the URL, which now h
 **What is left.** A server that accepts a delete and stalls, and LocalStack, which checks no signature: `TestALateRemovalThatTheStoreAcceptsCanTakeALaterSuccess`. Files that are restored on S3 while a lease is running, with no job finished in between, are
 still an unfinished `--overwrite`'s to remove. None of this has run on Amazon's S3.
 
-**Tests.** `TestAnOverwriteThatIsPausedAtAnyStepRemovesNothingOfARestoredOutput` in `internal/location`, `bucket_fence_test.go` and `directory_fence_test.go` in `store`, and on versitygw and MinIO
+**Tests.** `TestAnOverwriteThatIsPausedAtAnyStepRemovesNothingOfARestoredOutput` in `internal/location`, `fence_test.go` in both of `store`'s back ends, and on versitygw and MinIO
 `TestARemovalThatIsHeldOnItsWayIsRefusedOnceTheFencesAreClosed` in `test/conformance`.
 
 ## An independent review
