@@ -64,3 +64,18 @@ func TestAListThatNoWorkerHasRoomForFailsTheJobAndSaysSo(t *testing.T) {
 		}
 	})
 }
+
+// A worker has room for 40,000 values or so.
+func TestAQuantileOfAGroupThatNoWorkerHasRoomForIsExact(t *testing.T) {
+	withTables(t, map[string]string{
+		"t": `SELECT i, CASE i % 10 WHEN 0 THEN i % 5000 WHEN 1 THEN 7 END AS g, 's' || i % 2 AS s, nullif(hash(i) % 1000003, 5) / 7 - 9000 AS x,
+			(hash(i, 1) % 3)::INT AS few, DATE '2000-01-01' + (i // 100)::INT AS day FROM range(500000) _(i)`,
+		"u": "SELECT i * 2 AS i FROM range(200000) _(i)",
+	}, func(j judge) {
+		lines := `SELECT median(x), quantile_disc(x, 0), quantile_cont(x, 1), quantile_cont(i, 0.999), count(*) FROM t
+			SELECT g, s, median(x), quantile_disc(few, 0.333), median(day), median(i) FILTER (WHERE g > 100), max(x) FROM t GROUP BY ALL
+			SELECT few, median(x) FROM t JOIN u USING (i) GROUP BY few
+			SELECT i // 4, median(x) FROM t WHERE few = 0 GROUP BY ALL`
+		j.answersEach(t, locksteptest.Options{Ranks: 3, Memory: scarceMemory}, lines)
+	})
+}

@@ -46,7 +46,7 @@ const (
 func defineAggregates(title string, lists ...[]aggregate) {
 	for _, a := range slices.Concat(lists...) {
 		lacksKernel := a.bind == nil || a.start == nil || a.states == "" || a.size == 0
-		if a.Meaning == 0 || a.Usage == "" || a.values == 0 || (a.Meaning == Expands) != (a.expand != nil) || a.expand == nil && lacksKernel {
+		if a.Meaning == 0 || a.Usage == "" && a.Meaning != Internal || a.values == 0 || (a.Meaning == Expands) != (a.expand != nil) || a.expand == nil && lacksKernel {
 			panic(fmt.Sprintf("expr: the entry of %s is incomplete", a.Name))
 		}
 		register(aggregates, title, a.Entry, &a)
@@ -55,7 +55,7 @@ func defineAggregates(title string, lists ...[]aggregate) {
 
 // AggregateFunction returns the entry of a function that an Aggregate can have.
 func AggregateFunction(name Op) (_ Entry, ok bool) {
-	if a := aggregates[name]; a != nil {
+	if a := aggregates[name]; a != nil && a.Meaning != Internal {
 		return a.Entry, true
 	}
 	return Entry{}, false
@@ -188,6 +188,20 @@ func (a *Aggregate) Partial() Type {
 
 // StateSize says how much it keeps of a group.
 func (a *Aggregate) StateSize() StateSize { return aggregates[a.Op].size }
+
+// KeptBytes estimates what its states keep of each row that has so many.
+func (a *Aggregate) KeptBytes(rowBytes float64) float64 {
+	const wordBytes = 8
+	switch {
+	case a.StateSize() != AllRowsState:
+		return 0
+	case a.Op == "bracket" || len(a.Args) > 1: // See bracket.go.
+		return float64(wordBytes) / bracketStride
+	case a.Order == nil && a.Args[0].Type.FitsWord():
+		return wordBytes
+	}
+	return max(rowBytes, wordBytes)
+}
 
 // Sorts reports whether its result depends on the order of the rows.
 func (a *Aggregate) Sorts() bool { return aggregates[a.Op].sorts }

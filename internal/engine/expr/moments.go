@@ -90,8 +90,9 @@ func factorOf(f float64) factor {
 }
 
 func (s *productSum) raise(top int64) {
-	for ; s.top < top && s.digits != [4]int128{}; s.top++ {
-		s.digits = [4]int128{{}, s.digits[0], s.digits[1], s.digits[2]}
+	if by := int(min(top-s.top, int64(len(s.digits)))); by > 0 {
+		copy(s.digits[by:], s.digits[:])
+		clear(s.digits[:by])
 	}
 	s.top = top
 }
@@ -130,32 +131,66 @@ func (s *productSum) merge(t productSum) {
 // The places of a group's sums. With one argument, which is y, it has only the first two.
 const ofY, ofYY, ofX, ofXX, ofXY = 0, 1, 2, 3, 4
 
-// momentSums is the accumulator.
+// momentSums is the accumulator. Where groups are many, most states have one row. So sums are begun only at the second.
 type momentSums struct {
-	byGroup[momentCount]
-	sums   []productSum // width for each group
+	byGroup[momentState]
+	sums   []productSum // width for each group that has them
 	width  int
 	result func(*moments) (_ float64, ok bool)
 	group  moments
 }
 
-type momentCount struct {
+type momentState struct {
 	rows     int64
-	infinite bool // or NaN
+	y, x     float64 // of the first row, until it has sums
+	sums     int32   // one more than their place
+	infinite bool    // or NaN
 }
 
 func (a *momentSums) resize(groups int) {
 	if a.byGroup.resize(groups); groups == 0 {
 		a.sums = a.sums[:0]
 	}
-	clear(mem.Extend(&a.sums, groups*a.width-len(a.sums)))
 }
 
 func (a *momentSums) size() int {
 	return a.byGroup.size() + len(a.sums)*int(unsafe.Sizeof(productSum{}))
 }
 
-func (a *momentSums) of(group int32) []productSum { return a.sums[int(group)*a.width:][:a.width] }
+// sumsOf begins them if there are none.
+func (a *momentSums) sumsOf(s *momentState) []productSum {
+	if s.sums == 0 {
+		s.sums = int32(len(a.sums)/a.width + 1)
+		sums := mem.Extend(&a.sums, a.width)
+		if clear(sums); s.rows > 0 {
+			s.addProducts(sums, s.y, s.x)
+		}
+	}
+	return a.sums[int(s.sums-1)*a.width:][:a.width]
+}
+
+func (a *momentSums) add(s *momentState, y, x float64) {
+	if s.rows == 0 {
+		s.y, s.x = y, x
+	} else {
+		s.addProducts(a.sumsOf(s), y, x)
+	}
+	s.rows++
+}
+
+func (s *momentState) addProducts(sums []productSum, first, second float64) {
+	y, x := factorOf(first), factorOf(second)
+	if max(x.exponent, y.exponent) == 0x7ff {
+		s.infinite = true
+		return
+	}
+	sums[ofY].add(y, one)
+	if sums[ofYY].add(y, y); len(sums) > ofXY {
+		sums[ofX].add(x, one)
+		sums[ofXX].add(x, x)
+		sums[ofXY].add(x, y)
+	}
+}
 
 func (a *momentSums) update(v *vector, groups []int32) {
 	ys, xs := v, v
@@ -163,31 +198,28 @@ func (a *momentSums) update(v *vector, groups []int32) {
 		ys, xs = v.children[0], v.children[1]
 	}
 	for i, g := range groups {
-		if ys.isNull(i) || xs.isNull(i) {
-			continue
-		}
-		count, sums, y, x := &a.states[g], a.of(g), factorOf(ys.floats()[i]), factorOf(xs.floats()[i])
-		if count.rows++; max(x.exponent, y.exponent) == 0x7ff {
-			count.infinite = true
-			continue
-		}
-		sums[ofY].add(y, one)
-		if sums[ofYY].add(y, y); len(sums) > ofXY {
-			sums[ofX].add(x, one)
-			sums[ofXX].add(x, x)
-			sums[ofXY].add(x, y)
+		if !ys.isNull(i) && !xs.isNull(i) {
+			a.add(&a.states[g], ys.floats()[i], xs.floats()[i])
 		}
 	}
 }
 
-// partial gives varints.
+// partial gives twice the rows, plus 1 if any is infinite. Then come the values of one row, or the sums as varints.
 func (a *momentSums) partial(out *vector, groups []int32) {
 	data := out.data[:0]
 	for i, g := range groups {
-		out.starts[i], data = len(data), binary.AppendVarint(data, a.states[g].rows<<1|int64(mem.Bit(a.states[g].infinite)))
-		for _, s := range a.of(g) {
-			data = binary.AppendVarint(data, s.top)
-			for _, digit := range s.digits {
+		s := &a.states[g]
+		out.starts[i], data = len(data), binary.AppendVarint(data, s.rows<<1|int64(mem.Bit(s.infinite)))
+		if s.rows == 1 {
+			data = binary.LittleEndian.AppendUint64(data, math.Float64bits(s.y))
+			if a.width > ofXY {
+				data = binary.LittleEndian.AppendUint64(data, math.Float64bits(s.x))
+			}
+		}
+		for j := 0; s.rows > 1 && j < a.width; j++ {
+			sum := &a.sumsOf(s)[j]
+			data = binary.AppendVarint(data, sum.top)
+			for _, digit := range sum.digits {
 				data = binary.AppendVarint(binary.AppendVarint(data, digit.high), int64(digit.low))
 			}
 		}
@@ -198,31 +230,39 @@ func (a *momentSums) partial(out *vector, groups []int32) {
 
 func (a *momentSums) merge(v *vector, groups []int32) {
 	for i, g := range groups {
-		data := v.bytes(i)
+		s, data := &a.states[g], v.bytes(i)
 		next := func() int64 {
 			x, n := binary.Varint(data)
 			data = data[n:]
 			return x
 		}
-		count, sums := next(), a.of(g)
-		a.states[g] = momentCount{a.states[g].rows + count>>1, a.states[g].infinite || count&1 != 0}
-		for j := range sums {
-			s := productSum{top: next()}
-			for k := range s.digits {
-				s.digits[k] = int128{next(), uint64(next())}
+		switch head := next(); head >> 1 {
+		case 0:
+		case 1:
+			a.add(s, math.Float64frombits(binary.LittleEndian.Uint64(data)), math.Float64frombits(binary.LittleEndian.Uint64(data[len(data)-8:])))
+		default:
+			sums := a.sumsOf(s)
+			s.rows, s.infinite = s.rows+head>>1, s.infinite || head&1 != 0
+			for j := range sums {
+				sum := productSum{top: next()}
+				for k := range sum.digits {
+					sum.digits[k] = int128{next(), uint64(next())}
+				}
+				sums[j].merge(sum)
 			}
-			sums[j].merge(s)
 		}
 	}
 }
 
 func (a *momentSums) finish(out *vector, groups []int32) {
 	for i, g := range groups {
-		m, ok := &a.group, false
-		if m.count, m.infinite, m.sums, m.used = a.states[g].rows, a.states[g].infinite, a.of(g), 0; m.count > 0 {
+		s, m, ok, kept := a.states[g], &a.group, false, len(a.sums)
+		if s.rows > 0 {
+			m.sums = a.sumsOf(&s)
+			m.count, m.infinite, m.used = s.rows, s.infinite, 0
 			out.floats()[i], ok = a.result(m)
 		}
-		if !ok {
+		if a.sums = a.sums[:kept]; !ok {
 			out.nulls()[i] = 1
 		}
 	}

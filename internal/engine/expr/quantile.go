@@ -15,7 +15,9 @@ func quantileAggregates() []aggregate {
 	}
 	return []aggregate{
 		entry(Entry{Name: "median", Usage: "median(x)", About: "Exact. Between two numbers or times, their mean", Meaning: Interpolates}, func(a *Aggregate) error {
-			if !a.Args[0].Type.Interpolates() {
+			if isUntyped(a.Args[0]) {
+				a.Args[0] = must(Cast(a.Args[0], Type{Kind: Double}))
+			} else if !a.Args[0].Type.Interpolates() {
 				a.Op = "quantile_disc"
 			}
 			a.Parameter = must(Number("0.5"))
@@ -30,6 +32,7 @@ func quantileAggregates() []aggregate {
 			return bindQuantile(a)
 		}),
 		entry(Entry{Name: "quantile_disc", Aliases: []Op{"quantile"}, Usage: "quantile_disc(x, fraction)", About: "Exact, and one of the values", Meaning: PicksExtreme}, bindQuantile),
+		bracketAggregate(),
 	}
 }
 
@@ -85,8 +88,13 @@ type selector interface {
 func startQuantile(a *Aggregate) (accumulator, Type) {
 	t := a.Args[0].Type
 	q := &quantile{fraction: a.fraction(), discrete: a.Op == "quantile_disc", t: t, found: newVector(t)}
-	if q.selector = (&wordSelector{filler: filler{heap: new(heap)}}); !t.FitsWord() {
+	switch words := (wordSelector{filler: filler{heap: new(heap)}}); {
+	case !t.FitsWord():
 		q.selector = recordSelector{newCollector(a, true, nil)}
+	case len(a.Args) > 1:
+		q.selector = &bracketSelector{wordSelector: words}
+	default:
+		q.selector = &words
 	}
 	return q, Type{Kind: Blob}
 }
@@ -213,11 +221,16 @@ func (s *wordSelector) choose(dst *vector, group int32, places func(n int) (low,
 	if high == low {
 		y = x
 	}
-	if dst.kind.isFloat() {
-		x, y = orderedBits(x), orderedBits(y)
+	dst.appendWord(x)
+	dst.appendWord(y)
+}
+
+// appendWord adds a value as a wordSelector keeps it.
+func (v *vector) appendWord(word int64) {
+	if v.kind.isFloat() {
+		word = orderedBits(word)
 	}
-	dst.extend(wide(x), 0)
-	dst.extend(wide(y), 0)
+	v.extend(wide(word), 0)
 }
 
 // at returns the word at a place in the order of n, and the next if there is one.

@@ -10,6 +10,7 @@
 //	cut.go       rewrites the tree until a part of it is one step
 //	assemble.go  that part as a Step
 //	lower.go     groups, sorts and some joins, in terms of simpler nodes
+//	quantile.go  quantiles of groups that no rank has room for
 //	either.go    choices that wait for a count of rows
 //	sample.go    the samples of a sort
 //	divide.go    spilling: a set that does not fit, in terms of smaller ones

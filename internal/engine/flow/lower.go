@@ -40,6 +40,9 @@ func (c *cutter) worthSorting(n *Node, groupBytes float64) bool {
 }
 
 func (c *cutter) lowerAggregate(n *Node) {
+	if c.weighGroups(n) {
+		return
+	}
 	var types []expr.Type
 	for _, group := range n.Aggregate.Groups {
 		types = append(types, group.Type)
@@ -56,13 +59,7 @@ func (c *cutter) lowerAggregate(n *Node) {
 		n.Inputs[0] = &Node{Schema: in.Schema, Size: in.Size, Inputs: []*Node{in}, Sort: order}
 	}
 	for _, call := range n.Aggregate.Calls {
-		if call.StateSize() == expr.AllRowsState { // At most, it keeps all of each row.
-			kept := max(n.Inputs[0].RowBytes, stateBytes)
-			if call.Order == nil && call.Args[0].Type.FitsWord() {
-				kept = stateBytes
-			}
-			size.RowBytes += kept * n.Inputs[0].Rows / max(size.Rows, 1)
-		}
+		size.RowBytes += call.KeptBytes(n.Inputs[0].RowBytes) * n.Inputs[0].Rows / max(size.Rows, 1)
 	}
 	combined := &Node{Schema: schemaOf(append(types, placeType)...).Marshal(), Size: size, Inputs: n.Inputs, Map: &plan.Operator{Combine: n.Aggregate}}
 	n.gather(combined, plan.Operator{Merge: n.Aggregate})

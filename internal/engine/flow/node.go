@@ -61,6 +61,8 @@ type Holding struct {
 	Lopsided bool `json:",omitempty"`
 	// Samplings counts how often the rows of a sort have been sampled again.
 	Samplings int `json:",omitempty"`
+	// Weighed says that an aggregate is known to have room for the values of each group.
+	Weighed bool `json:",omitempty"`
 	// Tried is how many pairs of a join have been too few for a limit.
 	Tried float64 `json:",omitempty"`
 }
