@@ -118,6 +118,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [ranges](ranges.md): every range join is two bounds on words, and jump pointers pass over the intervals that have ended.
 - [sql-kernels](sql-kernels.md): every exact number is an int64 until a value needs more, and a generator holds types, values and errors to DuckDB.
 - [one-entry-for-each-function](one-entry-for-each-function.md): a kernel belongs to a signature, an incomplete entry stops the program, and a filter passes a node if it reads only its keys.
+- [speed-of-functions](speed-of-functions.md): an automaton answers whether a pattern matches, and logarithms have their own kernels for their rounding.
+- [aggregates-without-order](aggregates-without-order.md): rows become records that sort, variances come from exact sums, and a quantile of a huge group takes two passes.
 - [sql-sums-of-floats](sql-sums-of-floats.md): two fixed bins give the same bits in any order, for twice the time of plain addition.
 - [groups](groups.md): a table that finds a group by its hash and compares afterwards, and why combining shrinks but never stops.
 - [sorting](sorting.md): places that stay even between samples, for hot keys and long ones too.

@@ -74,9 +74,10 @@ type matcher struct {
 	flags                   string
 	literal, global, entire bool
 
-	last     *regexp.Regexp
-	pattern  string // of last
-	compiled map[string]*regexp.Regexp
+	last      *regexp.Regexp
+	pattern   string // of last
+	compiled  map[string]*regexp.Regexp
+	automaton *automaton // of a pattern that is constant
 }
 
 // newMatcher takes a call whose first so many operands may differ from row to row. It compiles a pattern that does not.
@@ -100,7 +101,8 @@ func newMatcher(e *Expr, varying int) (*matcher, error) {
 	}
 	return m, try(func() {
 		if pattern, ok := e.Args[1].constantText(); ok {
-			if re := m.regexp(pattern); varying > 2 {
+			re := m.regexp(pattern)
+			if m.automaton = newAutomaton(re); varying > 2 {
 				if replacement, ok := e.Args[2].constantText(); ok {
 					checkReplacement(replacement, re)
 				}
@@ -161,7 +163,11 @@ func (m *matcher) regexp(pattern string) *regexp.Regexp {
 func matchRegexps(m *matcher) (operation, func(*vector, []*vector) int) {
 	return func(out *vector, args []*vector) {
 		for i := range out.present {
-			out.ints[i] = int64(mem.Bit(m.regexp(args[1].text(i)).MatchString(args[0].text(i))))
+			matches, known := false, false
+			if m.automaton != nil {
+				matches, known = m.automaton.matches(args[0].text(i))
+			}
+			out.ints[i] = int64(mem.Bit(matches || !known && m.regexp(args[1].text(i)).MatchString(args[0].text(i))))
 		}
 	}, nil
 }

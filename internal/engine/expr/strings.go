@@ -102,6 +102,9 @@ func (c compiler) concat(e *Expr) kernel {
 }
 
 func bindTexts(f *function, args []*Expr) (*Expr, error) {
+	if f.nulls == FirstOperand && castCost(args[0], Varchar) == never { // the separator
+		return nil, nil
+	}
 	args, err := castAll(Type{Kind: Varchar}, args)
 	return &Expr{Op: f.Name, Type: Type{Kind: Varchar}, Args: args}, err
 }

@@ -148,13 +148,30 @@ func parseBytes(dst []byte, s string, k Kind) (_ []byte, ok bool) {
 	return dst, err == nil
 }
 
-const spaces = " \t\n\v\f\r"
+func isSpace(b byte) bool { return b == ' ' || b-'\t' <= '\r'-'\t' }
+
+// These two spare the set of bytes that strings.Trim builds for each call.
+func afterSpaces(s string) string {
+	for s != "" && isSpace(s[0]) {
+		s = s[1:]
+	}
+	return s
+}
+
+func withoutSpaces(s string) string {
+	for s != "" && isSpace(s[len(s)-1]) {
+		s = s[:len(s)-1]
+	}
+	return afterSpaces(s)
+}
 
 func isDigit(b byte) bool { return b-'0' <= 9 }
 
 // bareNumber removes the spaces around a number, and the underscores between its digits. Any other is left to be refused.
 func bareNumber(s string) string {
-	s = strings.Trim(s, spaces)
+	if s = withoutSpaces(s); strings.IndexByte(s, '_') < 0 {
+		return s
+	}
 	for i := range len(s) {
 		if s[i] == '_' && (i == 0 || i == len(s)-1 || !isDigit(s[i-1]) || !isDigit(s[i+1])) {
 			return s
@@ -166,6 +183,9 @@ func bareNumber(s string) string {
 func parseFloat(s string, bits int) (_ float64, ok bool) {
 	if s = bareNumber(s); strings.EqualFold(s, "-nan") || strings.EqualFold(s, "+nan") {
 		return math.Copysign(math.NaN(), float64(-mem.Bit(s[0] == '-'))), true
+	}
+	if s == "" || s == "." { // A file's usual words for no value. An error of strconv would be allocated.
+		return 0, false
 	}
 	f, err := strconv.ParseFloat(s, bits)
 	return f, !errors.Is(err, strconv.ErrSyntax) && !strings.ContainsAny(s, "xX_")
@@ -213,7 +233,7 @@ var timePattern = regexp.MustCompile(`^(?:(-?\d{2,7})([-/ ])(\d\d?)([-/ ])(\d\d?
 	`(?:(\d\d?):(\d\d?)(?::(\d\d?)(?:\.(\d*))?)?(?:Z|([-+])(\d\d)(?::?(\d\d)(?::(\d\d))?)?| ([\w/:+-]+))?)?$`)
 
 func parseTime(s string, k Kind) (_ int64, ok bool) {
-	s = strings.Trim(s, spaces)
+	s = withoutSpaces(s)
 	if layout := time.DateTime; k.hasDate() && (len(s) == len(time.DateOnly) || len(s) == len(layout)) { // The usual forms, five times as fast.
 		if t, err := time.Parse(layout[:len(s)], s); err == nil {
 			days, seconds := floorDivide(t.Unix(), secondsInDay)

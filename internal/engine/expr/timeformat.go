@@ -199,6 +199,9 @@ func formatTimes(e *Expr) operation {
 
 // appendPadded puts no zeros before a negative number.
 func appendPadded(dst []byte, n, width int) []byte {
+	if width == 2 && uint(n) < 100 {
+		return append(dst, byte('0'+n/10), byte('0'+n%10))
+	}
 	for ; width > 1 && n >= 0 && uint64(n) < powersOfTen[width-1].low; width-- {
 		dst = append(dst, '0')
 	}
@@ -210,7 +213,7 @@ func parseTimes(e *Expr, orNull bool) operation {
 	return func(out *vector, args []*vector) {
 		for i := range out.present {
 			var ok bool
-			if out.ints[i], ok = parseByPieces(strings.TrimLeft(args[0].text(i), spaces), pieces); !ok && orNull {
+			if out.ints[i], ok = parseByPieces(afterSpaces(args[0].text(i)), pieces); !ok && orNull {
 				out.nulls()[i] = 1
 			} else if !ok {
 				fail("%.100q is no time in the format %q; try_strptime gives NULL instead", args[0].text(i), args[1].text(i))
@@ -221,7 +224,7 @@ func parseTimes(e *Expr, orNull bool) operation {
 
 func parseByPieces(s string, pieces []piece) (_ int64, ok bool) {
 	if s != "" && !isDigit(s[0]) {
-		if i := slices.IndexFunc([]string{"-infinity", "epoch", "infinity"}, func(word string) bool { return strings.EqualFold(strings.TrimRight(s, spaces), word) }); i >= 0 {
+		if i := slices.IndexFunc([]string{"-infinity", "epoch", "infinity"}, func(word string) bool { return strings.EqualFold(withoutSpaces(s), word) }); i >= 0 {
 			return int64(i-1) * infinity(Timestamp), true
 		}
 	}
@@ -236,7 +239,7 @@ func parseByPieces(s string, pieces []piece) (_ int64, ok bool) {
 		}
 	}
 	hour := parts[hourPart]
-	if ok = strings.TrimLeft(s, spaces) == ""; parts[afternoonPart] >= 0 {
+	if ok = afterSpaces(s) == ""; parts[afternoonPart] >= 0 {
 		hour, ok = hour%12+12*parts[afternoonPart], ok && hour <= 12
 	}
 	days, exists := dateOf(parts[yearPart], parts[monthPart], parts[dayPart])
@@ -246,11 +249,11 @@ func parseByPieces(s string, pieces []piece) (_ int64, ok bool) {
 // cutText takes the text of a format from the start of s. Spaces in it stand for one or more.
 func cutText(s, text string) (rest string, ok bool) {
 	for text != "" {
-		switch isSpace := strings.IndexByte(spaces, text[0]) >= 0; {
+		switch {
 		case s == "":
 			return "", false
-		case isSpace && strings.IndexByte(spaces, s[0]) >= 0:
-			s, text = strings.TrimLeft(s, spaces), strings.TrimLeft(text, spaces)
+		case isSpace(text[0]) && isSpace(s[0]):
+			s, text = afterSpaces(s), afterSpaces(text)
 		case s[0] == text[0]:
 			s, text = s[1:], text[1:]
 		default:

@@ -116,7 +116,7 @@ func (t term) over(args ...*term) *term {
 		t.hasAggregates, t.inFilter = t.hasAggregates || arg.hasAggregates, arg.inFilter
 		t.below, t.depth = t.below+arg.below+1, max(t.depth, arg.depth+1)
 	}
-	if t.is(expr.OpBetween) || t.kind == functionTerm && t.text == "nullif" {
+	if t.is(expr.OpBetween) || t.kind == functionTerm && t.text == "nullif" && len(args) > 0 {
 		t.below += args[0].below + 1 // which package expr uses twice
 	}
 	checkDepth(t.at, t.depth, t.inFilter)
