@@ -73,8 +73,8 @@ const (
 )
 
 var (
-	dataError   = regexp.MustCompile(`(Out of Range|Conversion) Error|Division by zero`)
-	badConstant = regexp.MustCompile(`cannot be cast to|overflow:|division by zero`)
+	dataError   = regexp.MustCompile(`(Out of Range|Conversion) Error|Division by zero|More than one row`)
+	badConstant = regexp.MustCompile(`cannot be cast to|overflow:|division by zero|stands for one value`)
 )
 
 // compare returns the outcome and any refusal. For a difference it returns only an error.
@@ -127,7 +127,7 @@ func (j judge) compare(q queries.Query) (string, error) {
 }
 
 // outside matches the refusals of what DuckDB has and Lockstep does not, as far as clashing names lead there.
-var outside = regexp.MustCompile(`needs an equality|a whole row|belongs to an outer query|two tables are called|USER is not supported|must be selected|after UNION ALL|only in equalities|no common type|a cast from|not supported for|has no member`)
+var outside = regexp.MustCompile(`a whole row|belongs to an outer query|two tables are called|USER is not supported|must be selected|after (UNION|INTERSECT|EXCEPT)|only in equalities|no common type|a cast from|not supported for|has no member`)
 
 func isOutside(q queries.Query, refusal error) bool {
 	return q.Careless && outside.MatchString(refusal.Error())

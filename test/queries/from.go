@@ -74,6 +74,9 @@ func (g *Generator) join(left, right from) from {
 			}
 			f.withOn = joined + " ON " + strings.Join(equal, " AND ")
 		}
+	} else if len(left.tables)+len(right.tables) == 2 && g.oneIn(10) {
+		equality := g.equality(l, r)
+		f.text += " ON " + pick(g, strings.Replace(equality, " = ", " < ", 1), "("+equality+" AND "+g.condition(l)+" OR "+g.condition(r)+" AND "+equality+")")
 	} else {
 		f.text += " ON " + g.equality(l, r) + pick(g, "", "", "", " AND "+g.equality(l, r), " AND "+g.condition(slices.Concat(l, r)), " AND "+g.condition(pick(g, l, r)))
 	}

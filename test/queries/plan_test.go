@@ -1,6 +1,7 @@
 package queries_test
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,12 +18,16 @@ import (
 // optimized returns the plan for tables of drawn sizes, and so with any order of joins and any build sides, as a tree that sqlOf can spell.
 func (j judge) optimized(q *sql.Query, seed uint64) (sql.Node, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	result, err := optimize.Plan(q, j.schemas, func(scans []*optimize.Scan) error {
-		for _, s := range scans {
-			s.Rows, s.FieldBytes = math.Pow(10, 9*random.Float64()), func(int) float64 { return 8 }
-		}
-		return nil
-	})
+	var result *optimize.Result
+	err := optimize.ErrNoEquality
+	for digits := 9.0; digits >= 0 && errors.Is(err, optimize.ErrNoEquality); digits-- { // Such a join needs smaller tables.
+		result, err = optimize.Plan(q, j.schemas, func(scans []*optimize.Scan) error {
+			for _, s := range scans {
+				s.Rows, s.FieldBytes = math.Pow(10, digits*random.Float64()), func(int) float64 { return 8 }
+			}
+			return nil
+		})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -88,7 +88,7 @@ func (g *Generator) query(depth int, classes []class) result {
 			}
 		}
 		for more := true; more; more = g.oneIn(3) {
-			r.text += "\nUNION ALL " + pick(g, g.selection(depth-1, classes, nil).text, "("+g.query(0, classes).text+")")
+			r.text += pick(g, "\nUNION ALL ", "\nUNION ALL ", "\nUNION ", "\nINTERSECT ", "\nEXCEPT ") + pick(g, g.selection(depth-1, classes, nil).text, "("+g.query(0, classes).text+")")
 		}
 	}
 	if !g.oneIn(3) {
@@ -145,7 +145,8 @@ func (g *Generator) selection(depth int, classes []class, outer []value) result 
 	if classes == nil && !grouped && g.oneIn(4) {
 		s.addStar(f)
 	}
-	if classes == nil {
+	anyColumns := classes == nil
+	if anyColumns {
 		classes = []class{integer, g.class(), g.class()}[:1+g.IntN(3)]
 	}
 	for i, c := range classes {
@@ -153,6 +154,13 @@ func (g *Generator) selection(depth int, classes []class, outer []value) result 
 	}
 	if !grouped && conditions != nil && g.oneIn(4) {
 		tail += " AND " + g.condition(slices.Concat(s.aliases, rows[:1]))
+	}
+	if depth > 0 && anyColumns && !grouped && g.oneIn(6) {
+		c := pick(g, integer, boolean, g.class())
+		s.add(value{g.subquery(c, f, rows, depth), c, true}, true)
+	}
+	if groupBy != nil && groupBy[0] != "ALL" && outer == nil && g.oneIn(3) {
+		groupBy = []string{strings.ReplaceAll(pick(g, "ROLLUP (#)", "CUBE (#)", "GROUPING SETS (#, ())"), "#", strings.Join(groupBy, ", "))}
 	}
 	if groupBy != nil {
 		tail += "\nGROUP BY " + strings.Join(groupBy, ", ")
@@ -177,17 +185,47 @@ func (g *Generator) where(f from, rows []value, depth int) []string {
 		outer = append(outer, rows...)
 	}
 	for depth > 0 && g.oneIn(5) {
-		switch c := pick(g, integer, g.class()); g.IntN(4) {
+		switch c, in := pick(g, integer, g.class()), pick(g, " IN (", " IN (", " NOT IN ("); g.IntN(6) {
+		case 4:
+			conditions = append(conditions, g.operand(c, rows, 1)+pick(g, " = ", " <= ", " <> ")+g.subquery(c, f, rows, depth))
+		case 5:
+			conditions = append(conditions, "("+g.subquery(boolean, f, rows, depth)+" OR "+g.condition(rows)+")")
 		case 0:
-			conditions = append(conditions, g.operand(c, rows, 1)+" IN ("+g.query(depth-1, []class{c}).text+")")
+			conditions = append(conditions, g.operand(c, rows, 1)+in+g.query(depth-1, []class{c}).text+")")
 		case 1:
-			conditions = append(conditions, g.operand(c, rows, 1)+" IN ("+g.selection(depth-1, []class{c}, outer).text+")")
+			conditions = append(conditions, g.operand(c, rows, 1)+in+g.selection(depth-1, []class{c}, outer).text+")")
 		default:
 			conditions = append(conditions, pick(g, "", "NOT ")+"EXISTS ("+g.selection(depth-1, nil, outer).text+pick(g, "", "", " LIMIT 1")+")")
 		}
 	}
 	g.Shuffle(len(conditions), func(i, j int) { conditions[i], conditions[j] = conditions[j], conditions[i] })
 	return conditions
+}
+
+// subquery draws one that is a value of a class. It uses the outer query only in an equality, if at all.
+func (g *Generator) subquery(c class, outer from, rows []value, depth int) string {
+	f := g.from(depth - 1)
+	own := f.qualified()
+	conditions := g.where(f, own, depth-1)
+	if !g.oneIn(3) {
+		conditions = append(conditions, g.equality(own, outer.qualified()))
+	}
+	tail := " FROM " + f.text
+	if conditions != nil {
+		tail += " WHERE " + strings.Join(conditions, " AND ")
+	}
+	x, selected := g.class(), g.operand(c, own, 1)
+	switch {
+	case c == boolean && g.oneIn(3):
+		return "(EXISTS (SELECT 1" + tail + "))"
+	case c == boolean:
+		return "(" + g.operand(x, rows, 1) + pick(g, " IN", " NOT IN") + " (SELECT " + g.operand(x, own, 1) + tail + "))"
+	case c == integer && g.oneIn(2):
+		return "(SELECT count(*)" + pick(g, "", " + 1") + tail + pick(g, "", " HAVING count(*) < 3") + ")"
+	case g.oneIn(3):
+		return "(SELECT " + selected + tail + " ORDER BY 1" + pick(g, "", " DESC") + " LIMIT 1)"
+	}
+	return "(SELECT " + pick(g, "min(", "max(") + selected + ")" + tail + ")"
 }
 
 type selectList struct {

@@ -28,7 +28,7 @@ func sqlOf(node sql.Node) string {
 	case *sql.Project:
 		return as("SELECT " + commas(valuesOf(n.Values)) + from(n.Input))
 	case *sql.Join:
-		var on []string
+		on := []string{"true"}
 		for i := range n.LeftKeys {
 			on = append(on, valueOf(n.LeftKeys[i])+" = "+valueOf(n.RightKeys[i]))
 		}
@@ -189,6 +189,8 @@ func valueOf(e *expr.Expr) string {
 		return fmt.Sprintf("date_part('%s', %s)", e.Text, args[0])
 	case expr.OpTrueIfFails:
 		return "coalesce(TRY(" + args[0] + " IS TRUE), true)"
+	case expr.OpAtMostOne:
+		return "CASE WHEN " + args[0] + " > 1 THEN error('More than one row') WHEN " + args[0] + " <= 1 THEN true END"
 	case "key":
 		return args[0]
 	case expr.OpIsNull:

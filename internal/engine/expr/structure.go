@@ -23,6 +23,7 @@ func structural() []function {
 		},
 		{Entry: internal(OpTryCast), kernel: func(e *Expr) operation { return tryCaster(e.Args[0].Type, e.Type) }, bytes: copiesBytes, fails: neverFails},
 		{Entry: internal(OpExtract), kernel: func(e *Expr) operation { return extractor(e.Text) }, fails: neverFails},
+		{Entry: internal(OpAtMostOne), kernel: fixed(atMostOne), fails: mayFail},
 		{Entry: internal(OpKey), kernel: fixed(keyOperation), bytes: copiesBytes, fails: mayFail},
 		{Entry: internal(OpPartition), kernel: partitioner, bytes: copiesBytes, fails: mayFail},
 		{Entry: internal(OpNumbered), kernel: func(*Expr) operation { return numberer() }, bytes: copiesBytes, fails: mayFail},
@@ -79,4 +80,19 @@ func Member(e *Expr, name string) (*Expr, error) {
 		return nil, fmt.Errorf("the struct has no member %q; it has %s", name, strings.Join(e.Type.Names, ", "))
 	}
 	return &Expr{Op: OpMember, Type: e.Type.Children[i], Args: []*Expr{e}, Index: i}, nil
+}
+
+// OpAtMostOne is true, or fails if its operand is over 1.
+const OpAtMostOne Op = "at most one"
+
+// AtMostOne checks the count of the rows of a subquery that stands for a value.
+func AtMostOne(count *Expr) *Expr { return test(OpAtMostOne, count) }
+
+func atMostOne(out *vector, args []*vector) {
+	for i := range out.present {
+		if rows := args[0].ints[i]; rows > 1 {
+			fail("a subquery that stands for one value has %d rows: use an aggregate, or ORDER BY and LIMIT 1", rows)
+		}
+		out.ints[i] = 1
+	}
 }

@@ -1,6 +1,8 @@
 package optimize
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"lockstep/internal/data/columnar"
@@ -28,6 +30,7 @@ type joinInput struct {
 }
 
 func (o *optimizer) lowerJoin(n *node, needed []int, padded bool) relation {
+	n.checkPairs()
 	sides := o.joinInputs(n, union(needed, columnsOf(n.conditions...)), padded)
 	build, probe := sides[right], sides[left]
 	if probe.costToHold(n) < build.costToHold(n) {
@@ -76,6 +79,20 @@ func (o *optimizer) lowerJoin(n *node, needed []int, padded bool) relation {
 	return finish(&flow.Node{Inputs: []*flow.Node{skew.Build: build.Node, skew.Probe: probe.Node}, Join: j}, n.rows, values, fields, bytes)
 }
 
+// A join without an equality tests every pair, unless it is of ranges. It is refused if each side has over
+// smallSide rows and there are over mostPairs pairs, which take hours of CPU time. Most often a condition was forgotten.
+const smallSide, mostPairs = 1 << 16, 1e12
+
+// ErrNoEquality says that a join would test too many pairs.
+var ErrNoEquality = errors.New("a join needs an equality between its two sides, unless one of them is small")
+
+func (n *node) checkPairs() {
+	a, b := n.inputs[left].rows, n.inputs[right].rows
+	if len(n.keys[left]) == 0 && !isRange(n.conditions) && min(a, b) > smallSide && a*b > mostPairs {
+		panic(refusal{fmt.Errorf("%w: this one would test every pair of about %.0f and %.0f rows. If one side has far fewer, give it a LIMIT", ErrNoEquality, a, b)})
+	}
+}
+
 // costToHold is the memory for an input as the build side. Rows that it gives by themselves
 // count more: they take another pass and rule out a broadcast, and with a condition they take another join.
 func (in joinInput) costToHold(n *node) float64 {
@@ -105,6 +122,9 @@ func (o *optimizer) joinInputs(n *node, columns []int, padded bool) (sides [2]jo
 			return &r.schema.Leaves[r.schema.Fields[r.place(column)].First]
 		}))
 		keys[left], keys[right] = append(keys[left], pair[left]), append(keys[right], pair[right])
+	}
+	if keys[left] == nil { // Every row then has the same key.
+		keys = [2][]*expr.Expr{{placeholder}, {placeholder}}
 	}
 	for side := range sides {
 		s, read := &sides[side], columnsOf(keys[side]...)

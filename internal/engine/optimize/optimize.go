@@ -70,6 +70,8 @@ const (
 	copiedTerms = 1 << 20
 	// Each DISTINCT in an aggregate may read its input again, and so may those in that input.
 	maxScans = 4 * sql.MaxTables
+	// maxMakers does the same for a query that reads only VALUES.
+	maxMakers = 32 * maxScans
 )
 
 // An optimizer has what the passes share.

@@ -175,7 +175,50 @@ func (r *region) moves() (moves []*move) {
 			moves = append(moves, &move{parts: [2]*node{to, l.part}, leaf: l})
 		}
 	}
-	return moves
+	return append(moves, r.keylessMoves(between, len(moves) == 0)...)
+}
+
+// keylessMoves returns those between parts that have a condition and no equality. Unless one of the two is a single row,
+// they are a last resort. After them come the moves between parts that have no condition.
+func (r *region) keylessMoves(keyed map[[2]*node]*move, lastResort bool) (moves []*move) {
+	for _, l := range r.links {
+		parts := freeParts(l.needs)
+		if len(parts) != 2 || keyed[[2]*node(parts)] != nil || keyed[[2]*node{parts[1], parts[0]}] != nil {
+			continue
+		}
+		if m := (&move{parts: [2]*node(parts)}); m.settles(l) && (lastResort || slices.ContainsFunc(parts, (*node).isSingle)) {
+			moves = append(moves, m)
+		}
+	}
+	if !lastResort || moves != nil {
+		return moves
+	}
+	parts := freeParts(r.leaves)
+	slices.SortStableFunc(parts, func(a, b *node) int { return cmp.Compare(a.rows, b.rows) })
+	return []*move{{parts: [2]*node(parts)}}
+}
+
+// freeParts returns the parts of some leaves that do not wait, each once.
+func freeParts(leaves []*leaf) (parts []*node) {
+	for _, l := range leaves {
+		if l.waits == nil && !slices.Contains(parts, l.part) {
+			parts = append(parts, l.part)
+		}
+	}
+	return parts
+}
+
+// isSingle reports whether n has at most one row, whatever the tables hold.
+func (n *node) isSingle() bool {
+	switch n.op {
+	case grouping:
+		return len(n.made) == 0
+	case listing:
+		return len(n.branches[0]) == 1
+	case extending, filtering, joining:
+		return n.kind != sql.Full && all(n.inputs, (*node).isSingle)
+	}
+	return false
 }
 
 func (m *move) settles(l *link) bool {

@@ -1,6 +1,7 @@
 package optimize
 
 import (
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -57,6 +58,9 @@ func over(op operation, inputs ...*node) *node {
 
 // maker is over for a node that makes columns.
 func (o *optimizer) maker(op operation, inputs ...*node) *node {
+	if o.makers == maxMakers {
+		panic(refusal{errors.New("the query is too large, since the subquery of an IN may be computed twice: nest fewer of them")})
+	}
 	n := over(op, inputs...)
 	n.number = o.makers
 	n.below.SetBit(&n.below, n.number, 1)
@@ -161,7 +165,7 @@ func (n *node) mirror() {
 
 func (o *optimizer) adoptScan(b *sql.Scan) *node {
 	if len(o.scans) == maxScans {
-		panic(refusal{fmt.Errorf("the query would read its tables more than %d times, once for each DISTINCT in an aggregate: divide it into several", maxScans)})
+		panic(refusal{fmt.Errorf("the query would read its tables more than %d times, once for each DISTINCT in an aggregate and twice for an IN: divide it into several", maxScans)})
 	}
 	n := o.maker(scanning)
 	n.scan = &scanned{Scan: Scan{Table: b.Table, Schema: o.schemas[b.Table]}, number: len(o.scans), parts: map[string]*expr.Expr{}}

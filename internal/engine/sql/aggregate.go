@@ -44,7 +44,7 @@ func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
 		g.unordered = t.at
 	}
 	value := result(b.add(g, Call{a, t.call.distinct}))
-	if a.Filter != nil || g.groups == nil { // It may be of no rows.
+	if a.Filter != nil || g.groups == nil || g.sets != nil { // It may be of no rows.
 		value = meaning.Padded(value)
 	}
 	g.columns[t.shape] = value

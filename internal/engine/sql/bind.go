@@ -1,8 +1,6 @@
 package sql
 
 import (
-	"slices"
-
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/meaning"
@@ -33,7 +31,7 @@ type relation struct {
 type environment struct {
 	with   []withTable
 	parent *environment // has the WITH tables from further out
-	outer  []*scope     // the FROM clauses of the queries in whose WHERE it lies, the nearest last
+	outer  []*scope     // the FROM clauses of the queries in whose expressions it lies, the nearest last
 }
 
 func (e environment) inside(q *query) environment { return environment{q.with, &e, e.outer} }
@@ -67,69 +65,7 @@ func (b *binder) query(q *query, env environment) relation {
 	if env = env.inside(q); q.single != nil {
 		return b.block(q, env, nil).finish(q)
 	}
-	return b.union(q, env)
-}
-
-func (b *binder) union(q *query, env environment) relation {
-	var parts []relation
-	for _, part := range q.parts {
-		r := b.query(part, env)
-		if parts = append(parts, r); len(r.names) != len(parts[0].names) {
-			refuse(part.at, "the parts of a UNION ALL need the same number of columns: this has %d, and the first has %d", len(r.names), len(parts[0].names))
-		}
-	}
-	values, united := make([][]*expr.Expr, len(parts)), make([]expr.Type, len(parts[0].names))
-	for n, r := range parts {
-		values[n] = slices.Clone(r.node.Columns())
-	}
-	for i := range united {
-		united[i] = uniteColumn(q, values, i)
-	}
-	union := &UnionAll{}
-	for n, r := range parts {
-		union.Inputs = append(union.Inputs, b.project(r.node, values[n]))
-	}
-	for _, t := range united {
-		union.Out = append(union.Out, b.newColumn(t))
-	}
-	names, keys := parts[0].names, make([]*expr.Expr, len(q.order))
-	places := placesOf(names)
-	for i, item := range q.order {
-		if n, ok := ordinal(item.value, len(names)); ok {
-			keys[i] = union.Out[n]
-		} else if found := places[bareName(item.value)]; len(found) == 1 {
-			keys[i] = union.Out[found[0]]
-		} else {
-			refuse(item.value.at, "after UNION ALL, ORDER BY takes only the number of a column, or a name that one column has in the first part")
-		}
-	}
-	return relation{sorted(union, q, keys), names}
-}
-
-// uniteColumn gives the ith value of each part of a UNION ALL one type, and returns that.
-func uniteColumn(q *query, parts [][]*expr.Expr, i int) (t expr.Type) {
-	checkPart := func(n int, err error) {
-		if err != nil {
-			refuse(q.parts[n].at, "in column %d of the UNION ALL, %v", i+1, err)
-		}
-	}
-	var values []*expr.Expr
-	for _, part := range parts {
-		values = append(values, part[i])
-	}
-	values, err := meaning.Aligned(values...)
-	checkPart(len(parts)-1, err)
-	for n, v := range values {
-		t, err = expr.Common(t, v.Type)
-		checkPart(n, err)
-	}
-	united, err := meaning.United(t, values...)
-	checkPart(len(parts)-1, err)
-	for n, v := range values {
-		parts[n][i], err = expr.Cast(v, t)
-		check(q.parts[n].at, err)
-	}
-	return t.WithMeaning(united)
+	return b.combine(q, env)
 }
 
 // sorted applies a query's ORDER BY, given its keys, and its LIMIT.
@@ -173,4 +109,11 @@ func placesOf(names []string) map[string][]int {
 		}
 	}
 	return places
+}
+
+func mapped[A, B any](all []A, f func(A) B) (results []B) {
+	for _, a := range all {
+		results = append(results, f(a))
+	}
+	return results
 }

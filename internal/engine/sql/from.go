@@ -77,7 +77,9 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 	b.spend(s.at, len(both.columns))
 	var conditions []*expr.Expr
 	if s.on != nil {
-		conditions = b.condition(resolver{binder: b, scope: both, unseen: env.outer}.resolve(s.on), nil).Conjuncts()
+		on := &stage{env: env}
+		conditions = conjuncts(b.condition(resolver{binder: b, scope: both, stage: on, unseen: env.outer}.resolve(s.on), nil))
+		left, right = on.ontoEither(s.at, left, right)
 	}
 	merged := map[*term]bool{}
 	for _, name := range s.using {
@@ -91,9 +93,6 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 		}
 	}
 	join := newJoin(s.kind, left, right, conditions)
-	if join.LeftKeys == nil {
-		refuse(s.at, "a join needs an equality between its two sides; other conditions can be added to that with AND")
-	}
 	for side, padded := range map[Node]bool{left: s.kind == Right || s.kind == Full, right: s.kind == Left || s.kind == Full} {
 		for _, c := range side.Columns() {
 			b.padded[c.Index] = b.padded[c.Index] || padded
@@ -192,7 +191,7 @@ func (o owners) equated(c *expr.Expr) (first, second int, ok bool) {
 
 // joinCommas joins the parts of a FROM clause by the conditions of the WHERE, and filters by the rest.
 // It goes from left to right as far as the equalities allow.
-func joinCommas(sources []*source, parts []Node, conditions []*expr.Expr) Node {
+func joinCommas(parts []Node, conditions []*expr.Expr) Node {
 	o := ownersOf(parts...)
 	filters, pending := partition(conditions, func(c *expr.Expr) bool { return len(o.of(c)) < 2 })
 	for range len(parts) - 1 {
@@ -203,8 +202,7 @@ func joinCommas(sources []*source, parts []Node, conditions []*expr.Expr) Node {
 			}
 		}
 		if pairs == nil {
-			apart := 1 + slices.IndexFunc(parts[1:], func(n Node) bool { return n != nil })
-			refuse(sources[apart].at, "a table after a comma needs an equality in WHERE that joins it to the first table, directly or through others")
+			pairs = [][]int{{0, 1 + slices.IndexFunc(parts[1:], func(n Node) bool { return n != nil })}}
 		}
 		var now []*expr.Expr
 		pair := slices.MinFunc(pairs, slices.Compare)

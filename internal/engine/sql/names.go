@@ -18,7 +18,7 @@ func nameOf(t *term) string {
 	return s.String()
 }
 
-// write takes strings, terms, and lists of terms.
+// write takes strings, queries, terms, and lists of terms.
 func (s *speller) write(parts ...any) {
 	for _, part := range parts {
 		switch part := part.(type) {
@@ -26,6 +26,8 @@ func (s *speller) write(parts ...any) {
 			s.WriteString(part)
 		case *term:
 			s.term(part)
+		case *query:
+			s.query(part)
 		case []*term:
 			s.join(part, ", ")
 		}
@@ -60,6 +62,15 @@ func (s *speller) term(t *term) {
 		s.write(strings.Replace(identifier(t.text), `"coalesce"`, "COALESCE", 1), "(", t.args, ")")
 	case aggregateTerm:
 		s.aggregate(t)
+	case subqueryTerm:
+		s.subquery(t)
+	case groupingTerm:
+		s.write("GROUPING(", t.args, ")")
+	case starTerm:
+		if t.text != "" {
+			s.write(identifier(t.text), ".")
+		}
+		s.write("*")
 	case caseTerm:
 		s.write("CASE ")
 		for i := 1; i < len(t.args); i += 2 {

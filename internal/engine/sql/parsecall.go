@@ -15,7 +15,9 @@ func (p *parser) call() *term {
 	t := term{kind: functionTerm, at: name.at, text: columnar.LowerName(name.text)}
 	switch name.key {
 	case "exists":
-		return &term{kind: subqueryTerm, at: t.at, query: parenthesized(p, p.query)}
+		return term{kind: subqueryTerm, text: existsSubquery, at: t.at, query: parenthesized(p, p.query)}.over()
+	case "grouping", "grouping_id":
+		return term{kind: groupingTerm, at: t.at}.over(parenthesized(p, p.expressions)...)
 	case "cast", "try_cast":
 		return parenthesized(p, func() *term { return p.cast(name.key == "try_cast") })
 	case "extract":

@@ -24,15 +24,7 @@ func (p *parser) query() *query {
 
 // queryAfter parses what follows the first part of a query.
 func (p *parser) queryAfter(q *query) *query {
-	if p.peek().key == "union" {
-		q = &query{at: q.at, parts: []*query{q}}
-	}
-	for p.peek().key == "union" {
-		if at := p.next().at; !p.skip("all") {
-			refuse(at, "UNION is not supported: %s; use SELECT DISTINCT on that", aboutUnions)
-		}
-		q.parts = append(q.parts, p.queryPart())
-	}
+	q = p.unions(q)
 	if q.order != nil || q.limit != nil { // It was in parentheses, and has its own.
 		return q
 	}
@@ -54,6 +46,41 @@ func (p *parser) queryAfter(q *query) *query {
 		q.limit, q.limitAt = &rows, at
 	}
 	return q
+}
+
+// unions parses the parts that follow a first one. INTERSECT binds more tightly than UNION and EXCEPT.
+func (p *parser) unions(first *query) *query {
+	q, open := p.intersections(first), ""
+	for parts := 1; p.peek().key == "union" || p.peek().key == "except"; parts++ {
+		checkTables(p.peek().at, parts)
+		operator := p.setOperator()
+		if operator != open || operator == except { // The parts of one union get their types together.
+			q, open = &query{at: q.at, operator: operator, parts: []*query{q}}, operator
+		}
+		q.parts = append(q.parts, p.intersections(p.queryPart()))
+	}
+	return q
+}
+
+func (p *parser) intersections(q *query) *query {
+	for parts := 1; p.peek().key == "intersect"; parts++ {
+		checkTables(p.peek().at, parts)
+		q = &query{at: q.at, operator: p.setOperator(), parts: []*query{q, p.queryPart()}}
+	}
+	return q
+}
+
+func (p *parser) setOperator() string {
+	t := p.next()
+	operator := strings.ToUpper(t.key)
+	if !p.skip("all") {
+		p.skip("distinct")
+		return operator
+	}
+	if operator != union {
+		refuse(t.at, "%s ALL is not supported: leave out ALL, or count the rows of each part with GROUP BY and compare the counts", operator)
+	}
+	return unionAll
 }
 
 // noLimit is more rows than any table has. Limits and offsets can be added up without an overflow.
@@ -112,7 +139,7 @@ func (p *parser) queryPart() *query {
 	}
 	if p.accept("group by") {
 		if s.groupByAll = p.accept("all"); !s.groupByAll {
-			s.groups = list(p, p.expression)
+			p.groupBy(s)
 		}
 	}
 	if p.accept("having") {
@@ -161,13 +188,16 @@ func (p *parser) joins() *source {
 	left := p.source()
 	for joins := 1; ; joins++ {
 		j := &source{at: p.peek().at, left: left}
-		if j.kind = p.joinKind(); j.kind == "" {
+		cross := p.skip("cross join")
+		if cross {
+			j.kind = Inner
+		} else if j.kind = p.joinKind(); j.kind == "" {
 			return left
 		}
 		checkTables(j.at, joins)
-		if j.right = p.source(); p.accept("using") {
+		if j.right = p.source(); !cross && p.accept("using") {
 			j.using = p.columnNames()
-		} else {
+		} else if !cross {
 			p.expect("on")
 			j.on = p.expression()
 		}

@@ -54,16 +54,15 @@ func (p *parser) expect(keys string) {
 }
 
 const (
-	aboutJoins  = "the joins are INNER, LEFT, RIGHT, FULL, SEMI and ANTI, with ON or USING, and commas with an equality in WHERE"
-	aboutUnions = "queries are combined only by UNION ALL"
-	aboutStars  = "list the columns"
+	aboutJoins = "the joins are INNER, LEFT, RIGHT, FULL, SEMI and ANTI, with ON or USING, and CROSS JOIN and commas"
+	aboutStars = "list the columns"
 )
 
 // advice says what to write in place of keywords that DuckDB has.
 var advice = map[string]string{
-	"asof": aboutJoins, "natural": aboutJoins, "cross": aboutJoins, "positional": aboutJoins, "lateral": aboutJoins,
-	"except": aboutUnions, "intersect": aboutUnions, "rename": aboutStars,
-	"over": "there are no window functions", "window": "there are no window functions", "qualify": "there are no window functions",
+	"asof": aboutJoins, "natural": aboutJoins, "positional": aboutJoins, "lateral": aboutJoins,
+	"rename": aboutStars,
+	"over":   "there are no window functions", "window": "there are no window functions", "qualify": "there are no window functions",
 }
 
 // unexpected refuses the next token, and says what could have come there: all that was tried, and some other things.
@@ -119,7 +118,7 @@ func (p *parser) label() token {
 }
 
 // afterList is what may follow a list. As in DuckDB, a comma before it is ignored.
-var afterList = wordSet(") ; from where group having union order limit offset")
+var afterList = wordSet(") ; from where group having union intersect except order limit offset")
 
 // list parses one or more items with commas between them.
 func list[T any](p *parser, item func() T) []T {

@@ -165,7 +165,7 @@ func (p *parser) membership(value *term) (t *term) {
 	case !p.accept("in"):
 		p.unexpected()
 	case p.atSubquery():
-		t = term{kind: subqueryTerm, at: at, query: parenthesized(p, p.query)}.over(value)
+		t = term{kind: subqueryTerm, text: inSubquery, at: at, query: parenthesized(p, p.query)}.over(value)
 	default:
 		t = operator(at, expr.OpIn, append([]*term{value}, parenthesized(p, p.expressions)...)...)
 	}
@@ -177,7 +177,20 @@ func (p *parser) membership(value *term) (t *term) {
 
 func (p *parser) expressions() []*term { return list(p, p.expression) }
 
-const aboutSubqueries = "a subquery is supported only in FROM, or after [NOT] EXISTS or IN as one of the conditions that AND joins in WHERE"
+// enclosed parses what an expression has in parentheses: another, or a query.
+func (p *parser) enclosed(at int) *term {
+	scalar := term{kind: subqueryTerm, text: scalarSubquery, at: at}
+	if p.startsQuery(0) {
+		scalar.query = p.query()
+		return scalar.over()
+	}
+	t := p.expression()
+	if t.kind != subqueryTerm || t.text != scalarSubquery {
+		return t
+	}
+	scalar.query = p.queryAfter(t.query) // which may turn out to be only its first part
+	return scalar.over()
+}
 
 func (p *parser) primary() *term {
 	t, after := p.peek(), p.peekAt(1)
@@ -190,10 +203,8 @@ func (p *parser) primary() *term {
 		return null(t.at)
 	case p.skip("true"), p.skip("false"):
 		return &term{kind: wordTerm, at: t.at, text: t.key}
-	case t.key == "(" && p.startsQuery(1):
-		refuse(t.at, aboutSubqueries)
 	case t.key == "(":
-		return parenthesized(p, p.expression)
+		return parenthesized(p, func() *term { return p.enclosed(t.at) })
 	case t.key == "interval" && (after.kind == stringToken || after.kind == numberToken || after.key == "("):
 		return p.interval()
 	case isName(t) && after.kind == stringToken, t.key == "timestamp" && (after.key == "with" || after.key == "without"):

@@ -17,8 +17,15 @@ type resolver struct {
 	scope      *scope
 	list       *selectList // whose aliases the clause can use, or nil
 	having     *grouping   // set in HAVING, where an alias comes before a column that is not a group
-	correlated *scope      // set in the WHERE of a subquery that may use the query around it
+	stage      *stage      // takes the joins of its subqueries, or is nil if it can have none
+	correlated *correlated // set in the WHERE of a subquery that may use the query around it
 	unseen     []*scope    // those of outer queries, only for a better refusal
+}
+
+// correlated is what a subquery sees of the query around it, and the columns of that which it has used.
+type correlated struct {
+	outer    *scope
+	borrowed []*term
 }
 
 // resolved returns t over arguments that are resolved.
@@ -27,6 +34,9 @@ func (b *binder) resolved(t term, args ...*term) *term {
 	key := binary.AppendUvarint([]byte{byte(t.kind)}, uint64(len(args)))
 	if t.call != nil {
 		key = fmt.Append(key, *t.call)
+	}
+	if t.kind == subqueryTerm { // Each differs from all others.
+		key = binary.AppendUvarint(key, uint64(len(b.shapes)))
 	}
 	if t.kind == columnTerm {
 		key = binary.AppendUvarint(key, uint64(t.value.Index))
@@ -54,7 +64,7 @@ func (r resolver) resolve(t *term) *term {
 	case t.kind == nameTerm:
 		return r.name(t)
 	case t.kind == subqueryTerm:
-		refuse(t.at, aboutSubqueries)
+		return r.resolveSubquery(t)
 	case t.kind == aggregateTerm && r.having != nil:
 		r.having, r.list = nil, nil
 	}
@@ -84,7 +94,8 @@ func (r resolver) name(t *term) *term {
 		return r.list.use(t)
 	}
 	if r.correlated != nil && !sessionValues[name] {
-		if value := r.column(r.correlated, t); value != nil {
+		if value := r.column(r.correlated.outer, t); value != nil {
+			r.correlated.borrow(value)
 			return value
 		}
 	}
@@ -99,7 +110,7 @@ func (r resolver) meansOuter(t *term) bool {
 		return false
 	}
 	held := r.typeOf(c.value, nil).Type // To DuckDB, maps and JSON have members too.
-	return held.Kind != expr.Struct && held.Kind != expr.Map && !held.JSON && r.column(r.correlated, t) != nil
+	return held.Kind != expr.Struct && held.Kind != expr.Map && !held.JSON && r.column(r.correlated.outer, t) != nil
 }
 
 func (r resolver) isGroup(name string) bool {

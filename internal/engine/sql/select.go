@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/meaning"
 )
 
 // A selectList is the columns of a SELECT, with each star written out.
@@ -40,15 +41,16 @@ type block struct {
 
 	input       Node         // FROM and WHERE
 	correlation []*expr.Expr // the conditions of the WHERE that read the outer query, which input lacks
+	borrowed    []*term      // the columns of the outer query that those read
 	grouping    *grouping    // or nil
 	filters     []*expr.Expr // HAVING
 	values      []*expr.Expr
 }
 
-// block binds a SELECT, whose WHERE may use the columns of correlated, unless that is nil.
-func (b *binder) block(q *query, env environment, correlated *scope) *block {
+// block binds a SELECT, whose WHERE may use the columns of outer, unless that is nil.
+func (b *binder) block(q *query, env environment, outer *scope) *block {
 	s := q.single
-	k := &block{resolver: resolver{binder: b, scope: &scope{}, unseen: env.outer}, selection: s}
+	k := &block{resolver: resolver{binder: b, scope: &scope{}, stage: &stage{env: env}, unseen: env.outer}, selection: s}
 	var parts []Node
 	for _, source := range s.from {
 		node, names := b.source(source, env)
@@ -56,7 +58,7 @@ func (b *binder) block(q *query, env environment, correlated *scope) *block {
 		b.spend(source.at, len(k.scope.columns))
 	}
 	k.resolveList()
-	k.bindWhere(parts, env, correlated)
+	k.bindWhere(parts, outer)
 	k.bindGroups(q.order)
 	if s.having != nil {
 		r := k.resolver
@@ -107,36 +109,54 @@ func (k *block) resolveList() {
 	}
 }
 
-func (k *block) bindWhere(parts []Node, env environment, correlated *scope) {
-	var terms, subqueries []*term
+func (k *block) bindWhere(parts []Node, outer *scope) {
+	var terms, later []*term
 	if where := k.selection.where; where != nil {
 		terms = operands(nil, where, expr.OpAnd)
 	}
 	r, own := k.resolver, ownersOf(parts...)
-	r.correlated = correlated
+	if outer != nil {
+		r.correlated = &correlated{outer: outer}
+	}
 	var conditions []*expr.Expr
 	guarded := map[int][]*expr.Expr{}
 	for _, t := range terms {
-		if isSubquery(t) {
-			subqueries = append(subqueries, t)
+		if t = r.resolve(t); t.hasSubquery {
+			later = append(later, t)
 			continue
 		}
-		for _, c := range k.condition(r.resolve(t), nil).Conjuncts() {
-			switch owners := own.of(c); {
-			case slices.Contains(owners, -1):
-				k.correlation = append(k.correlation, c)
-			case subqueries != nil && len(owners) == 1 && c.MayFail(): // It waits for the subqueries before it, which may guard it.
-				guarded[len(subqueries)-1] = append(guarded[len(subqueries)-1], c)
-			default:
+		for _, c := range k.ownConditions(t, own) {
+			if later != nil && len(own.of(c)) == 1 && c.MayFail() { // It waits for the subqueries before it, which may guard it.
+				guarded[len(later)-1] = append(guarded[len(later)-1], c)
+			} else {
 				conditions = append(conditions, c)
 			}
 		}
 	}
-	k.input = joinCommas(k.selection.from, parts, conditions)
-	env.outer = append(slices.Clip(env.outer), k.scope)
-	for i, t := range subqueries {
-		k.input = filtered(k.joinSubquery(t, env), guarded[i])
+	k.input = joinCommas(parts, conditions)
+	for i, t := range later {
+		if !isFilter(t) || !k.semiJoin(t) {
+			conditions := k.ownConditions(t, nil)
+			k.input = filtered(k.input, conditions)
+		}
+		k.input = filtered(k.input, guarded[i])
 	}
+	if outer != nil {
+		k.borrowed = r.correlated.borrowed
+	}
+}
+
+// ownConditions returns those of a term that read only the block's own columns, and adds the rest to its correlation.
+// If own is nil, the term has subqueries, and these are first joined to the input.
+func (k *block) ownConditions(t *term, own owners) []*expr.Expr {
+	all := conjuncts(k.condition(t, nil))
+	if own == nil {
+		k.input = k.stage.onto(k.input)
+		own = ownersOf(k.input)
+	}
+	outer, rest := partition(all, func(c *expr.Expr) bool { return slices.Contains(own.of(c), -1) })
+	k.correlation = append(k.correlation, outer...)
+	return rest
 }
 
 // bindGroups decides whether the rows are grouped, and by what.
@@ -145,7 +165,7 @@ func (k *block) bindGroups(order []orderItem) {
 	for _, t := range k.selection.groups {
 		groups = append(groups, k.resolveGroup(t))
 	}
-	grouped := k.selection.having != nil || slices.ContainsFunc(order, func(item orderItem) bool { return item.value.hasAggregates })
+	grouped := k.selection.having != nil || k.selection.sets != nil || slices.ContainsFunc(order, func(item orderItem) bool { return item.value.hasAggregates })
 	for _, t := range k.list.values {
 		if grouped = grouped || t.hasAggregates; !k.selection.groupByAll || !t.hasColumn {
 			continue
@@ -157,11 +177,22 @@ func (k *block) bindGroups(order []orderItem) {
 	if !grouped && groups == nil {
 		return
 	}
-	k.grouping = &grouping{columns: map[int]*expr.Expr{}}
+	g, hasSets := &grouping{columns: map[int]*expr.Expr{}, places: map[int]int{}}, k.selection.sets != nil && groups != nil
 	for _, t := range groups {
-		if k.grouping.columns[t.shape] == nil {
-			k.grouping.columns[t.shape] = k.groupBy(t.at, k.grouping, k.typed(t, nil))
+		if g.columns[t.shape] != nil {
+			continue
 		}
+		g.places[t.shape] = len(g.groups)
+		value := k.groupBy(t.at, g, k.typed(t, nil))
+		if key := g.groupsOut[len(g.groups)-1]; hasSets && value != key { // The spelling that stands for a key is NULL with it.
+			value = choice(t.at, call(t.at, expr.OpIsNull, key), expr.NullValue(), value)
+		}
+		if g.columns[t.shape] = value; hasSets {
+			g.columns[t.shape] = meaning.Padded(value)
+		}
+	}
+	if k.grouping = g; hasSets {
+		k.bindSets(groups[0].at, g, k.selection.sets, mapped(groups, func(t *term) int { return g.places[t.shape] }))
 	}
 }
 
@@ -207,8 +238,11 @@ func (k *block) resolveOrder(t *term, plain map[string][]int) *term {
 func (k *block) finish(q *query) relation {
 	all := k.project(k.input, k.values)
 	keys := k.sortKeys(q.order, all)
-	if k.grouping != nil { // Only now does it have all its calls.
-		all.Input = filtered(k.grouping.over(k.input), k.filters)
+	all.Input = k.stage.onto(k.input) // Only now are all subqueries and calls known.
+	if g := k.grouping; g != nil && g.sets != nil {
+		all.Input = filtered(g.after.onto(k.overSets(q.at, g, all.Input)), k.filters)
+	} else if g != nil {
+		all.Input = filtered(g.after.onto(g.over(all.Input)), k.filters)
 	}
 	var node Node = all
 	if k.selection.distinct {
@@ -248,7 +282,7 @@ func (k *block) sortKeys(order []orderItem, all *Project) (keys []*expr.Expr) {
 	}
 	var follows func(*term) bool // from what is selected
 	follows = func(t *term) bool {
-		isLeaf := t.kind == columnTerm || t.kind == aggregateTerm
+		isLeaf := t.kind == columnTerm || t.kind == aggregateTerm || t.kind == subqueryTerm || t.kind == groupingTerm
 		return selected.columns[t.shape] != nil || !isLeaf && !slices.ContainsFunc(t.args, func(arg *term) bool { return !follows(arg) })
 	}
 	for _, item := range order {

@@ -6,101 +6,192 @@ import (
 	"lockstep/internal/engine/expr"
 )
 
-// isSubquery reports whether t is EXISTS or IN (SELECT ...), after any number of NOTs.
-func isSubquery(t *term) bool {
-	return t.kind == subqueryTerm || t.is(expr.OpNot) && isSubquery(t.args[0])
+// A subquery is a query within an expression. It is bound once for all rows of the query around it, and then joined to those.
+// See journal/subqueries-are-joins.md.
+type subquery struct {
+	at   int
+	host *stage // where it is joined, unless it is used after a grouping
+	rows Node
+	// selects are the values of its SELECT. They and keys read the columns of rows.
+	selects []*expr.Expr
+
+	// An outer row has those of the rows whose keys equal its outerKeys, if both lists of conditions are true too.
+	keys, outerKeys []*expr.Expr
+	onOuter, onBoth []*expr.Expr
+	borrowed        []*term // the columns of the outer query that those read
+
+	// total, if not nil, says that it has aggregates and no GROUP BY. An outer row that matches none of the rows then has a row too.
+	total *total
+	// first says that an outer row has only the first of its rows, in this order.
+	first bool
+	order []expr.SortKey
 }
 
-// joinSubquery returns the rows of the block's input of which such a term is true.
-func (k *block) joinSubquery(t *term, env environment) Node {
+// A total is what follows the aggregates of a correlated subquery that has no GROUP BY.
+type total struct {
+	counts map[int]bool // the columns that are 0 for no rows
+	joins  []*Join      // of its own subqueries
+	having []*expr.Expr
+}
+
+// The texts of a subqueryTerm.
+const scalarSubquery, existsSubquery, inSubquery = "scalar", "exists", "in"
+
+// resolveSubquery binds one. The arguments of the result are the operand of an IN, and then the columns that it borrows.
+func (r resolver) resolveSubquery(t *term) *term {
+	if r.stage == nil {
+		refuse(t.at, "a subquery is not supported in VALUES or in a key: use a SELECT")
+	}
+	var args []*term
+	if r.correlated = nil; t.text == inSubquery {
+		args = append(args, r.resolve(t.args[0]))
+	}
+	q, env := t.query, r.stage.env
+	env.outer = append(slices.Clip(env.outer), r.scope)
+	s := &subquery{at: t.at, host: r.stage}
+	if q.single == nil {
+		s.rows = r.query(q, env).node
+	} else if inner := r.block(q, env.inside(q), r.scope); inner.correlation == nil {
+		s.rows = inner.finish(q).node
+	} else {
+		inner.decorrelate(s, t)
+	}
+	if s.selects == nil {
+		s.selects = s.rows.Columns()
+	}
+	if t.text != existsSubquery && len(s.selects) != 1 {
+		refuse(q.at, "this subquery must have one column, and has %d", len(s.selects))
+	}
+	bound := *t
+	bound.subquery = s
+	return r.resolved(bound, append(args, s.borrowed...)...)
+}
+
+// borrow notes the columns of the outer query in a resolved name.
+func (c *correlated) borrow(t *term) {
+	if t.kind == columnTerm && !slices.ContainsFunc(c.borrowed, func(known *term) bool { return known.shape == t.shape }) {
+		c.borrowed = append(c.borrowed, t)
+	}
+	for _, arg := range t.args {
+		c.borrow(arg)
+	}
+}
+
+// decorrelate puts a block together without the conditions that read the outer query. Its keys become further groups,
+// so the groups of all outer rows are found at once.
+func (k *block) decorrelate(s *subquery, t *term) {
+	q, g := t.query, k.grouping
+	s.first, s.selects, s.borrowed = q.limit != nil && t.text == scalarSubquery, k.values, k.borrowed
+	if q.limit != nil && (*q.limit == 0 || q.offset > 0 || t.text == inSubquery || s.first && *q.limit > 1) {
+		refuse(q.limitAt, "a subquery that uses the query around it can have only LIMIT 1, and none after IN")
+	}
+	all := k.project(nil, k.values)
+	for i, key := range k.sortKeys(q.order, all) {
+		item := q.order[i]
+		checkOrdered(item.value.at, key)
+		s.order = append(s.order, expr.SortKey{Value: InTermsOf(key, all.Out, all.Values), Descending: item.descending, NullsFirst: item.nullsFirst})
+	}
+	s.rows = k.stage.onto(k.input)
+	own := ownersOf(s.rows)
+	for _, c := range k.correlation {
+		if first, second, ok := own.equated(c); ok {
+			s.keys, s.outerKeys = append(s.keys, c.Args[-first]), append(s.outerKeys, c.Args[-second]) // The outer query is owner -1.
+		} else if slices.Contains(own.of(c), 0) {
+			s.onBoth = append(s.onBoth, c)
+		} else {
+			s.onOuter = append(s.onOuter, c)
+		}
+	}
+	if g != nil {
+		k.groupByKeys(s)
+	}
+	if k.selection.distinct && t.text == scalarSubquery && s.total == nil && !s.first {
+		s.requireEqualities()
+		g := &grouping{}
+		s.keys, s.selects = k.addGroups(g, s.keys), slices.Concat([]*expr.Expr{k.groupBy(s.at, g, s.selects[0])}, s.selects[1:])
+		s.rows = g.over(s.rows)
+	}
+}
+
+func (k *block) groupByKeys(s *subquery) {
+	g, isTotal := k.grouping, k.grouping.groups == nil
+	if s.requireEqualities(); g.sets != nil {
+		refuse(s.at, "a subquery that uses the query around it cannot have ROLLUP, CUBE or GROUPING SETS: group in a WITH table, and select from that")
+	}
+	s.keys = k.addGroups(g, s.keys)
+	if s.rows = g.over(s.rows); !isTotal {
+		s.rows = filtered(g.after.onto(s.rows), k.filters)
+		return
+	}
+	s.total = &total{counts: map[int]bool{}, joins: g.after.joins, having: k.filters}
+	for i, c := range g.callsOut {
+		s.total.counts[c.Index] = g.calls[i].Counts()
+	}
+}
+
+func (b *binder) addGroups(g *grouping, values []*expr.Expr) (columns []*expr.Expr) {
+	for _, value := range values {
+		columns = append(columns, b.addGroup(g, value))
+	}
+	return columns
+}
+
+func (s *subquery) requireEqualities() {
+	if s.onBoth != nil {
+		refuse(s.at, "this subquery can be compared with the query around it only in equalities. "+
+			"Other comparisons are supported in an EXISTS or an IN that has no aggregates and is one of the conditions that AND joins in WHERE")
+	}
+}
+
+// membership returns the equality that IN stands for.
+func (s *subquery) membership(value *expr.Expr) *expr.Expr {
+	_, err := expr.Unify(value, expr.Column(0, s.selects[0].Type)) // Unlike =, IN casts no string to a number.
+	check(s.at, err)
+	return call(s.at, expr.OpEqual, value, s.selected())
+}
+
+// selected returns its one value. A literal that is selected keeps its type.
+func (s *subquery) selected() *expr.Expr {
+	value, err := expr.Cast(s.selects[0], s.selects[0].Type)
+	check(s.at, err)
+	return value
+}
+
+// isFilter reports whether a resolved term is EXISTS or IN, after any number of NOTs.
+func isFilter(t *term) bool {
+	return t.kind == subqueryTerm && t.text != scalarSubquery || t.is(expr.OpNot) && isFilter(t.args[0])
+}
+
+// semiJoin filters the block's input by a term for which isFilter is true. It reports false if that takes more than a semi or an anti join.
+func (k *block) semiJoin(t *term) bool {
 	kind, other := Semi, Anti
 	for ; t.kind != subqueryTerm; t = t.args[0] {
 		kind, other = other, kind
 	}
-	if kind == Anti && t.args != nil {
-		refuse(t.at, "NOT IN (SELECT ...) is not supported, and one NULL in it would leave no rows: use NOT EXISTS or an ANTI JOIN")
-	}
-	var right Node
-	q := t.query
-	if q.single == nil {
-		right = k.query(q, env).node
-	} else if inner := k.block(q, env.inside(q), k.scope); inner.correlation != nil {
-		return k.joinCorrelated(kind, t, inner)
-	} else {
-		right = inner.finish(q).node
-	}
-	return keyed(t.at, newJoin(kind, k.input, right, nil), k.membership(t, right.Columns()))
-}
-
-// membership returns the equality that IN stands for, given the subquery's values. EXISTS has none.
-func (k *block) membership(t *term, values []*expr.Expr) []*expr.Expr {
-	if t.args == nil {
-		return nil
-	}
-	if len(values) != 1 {
-		refuse(t.query.at, "the subquery after IN must have one column, and has %d", len(values))
-	}
-	value := k.typed(k.resolve(t.args[0]), nil)
-	_, err := expr.Unify(value, expr.Column(0, values[0].Type)) // Unlike =, IN casts no string to a number.
-	check(t.at, err)
-	selected, err := expr.Cast(values[0], values[0].Type) // A literal that is selected keeps its type.
-	check(t.at, err)
-	return []*expr.Expr{call(t.at, expr.OpEqual, value, selected)}
-}
-
-func (k *block) joinCorrelated(kind JoinKind, t *term, inner *block) Node {
-	if q := t.query; q.order != nil || q.limit != nil && (*q.limit == 0 || q.offset > 0 || t.args != nil) {
-		refuse(q.at, "ORDER BY, LIMIT and OFFSET are not supported in a subquery that uses the query around it")
-	}
-	join, member := newJoin(kind, k.input, inner.input, inner.correlation), k.membership(t, inner.values)
-	g := inner.grouping
-	if g == nil {
-		return keyed(t.at, join, member)
-	}
-	// Each outer row has the groups of the rows with its keys. So those of all outer rows are found at once, with the keys as further groups.
-	if join.Condition != nil {
-		refuse(t.query.at, "a subquery with groups or aggregates can use the query around it only in equalities between the two")
-	}
-	oneRow := g.groups == nil
-	for i, key := range join.RightKeys {
-		join.RightKeys[i] = k.addGroup(g, key)
-	}
-	if join.Right = g.over(inner.input); !oneRow {
-		join.Right = filtered(join.Right, inner.filters)
-		return keyed(t.at, join, member)
-	}
-	// With no GROUP BY, an outer row that matches nothing has a row too, of NULLs and counts of zero.
-	join.Kind = Left
-	zero, _ := expr.Number("0")
-	counts := map[int]*expr.Expr{}
-	for i, c := range g.callsOut {
-		if g.calls[i].Counts() {
-			counts[c.Index] = call(t.at, "coalesce", c, zero)
+	s := t.subquery
+	join := &Join{Kind: kind, Right: s.rows, LeftKeys: slices.Clip(s.outerKeys), RightKeys: slices.Clip(s.keys)}
+	conditions, filters := slices.Concat(s.onOuter, s.onBoth), []*expr.Expr(nil)
+	switch {
+	case s.total != nil, t.text == existsSubquery && s.keys == nil && s.onBoth == nil:
+		return false
+	case t.text == inSubquery:
+		value := k.typed(t.args[0], nil)
+		switch equality := s.membership(value); {
+		case kind == Anti && s.onBoth != nil:
+			conditions = append(conditions, call(t.at, "coalesce", equality, expr.Bool(true)))
+		case s.keys != nil && equality.Args[1].MayFail(): // A key would be computed also for the rows that no outer row asks for.
+			if kind == Anti {
+				equality = call(t.at, "coalesce", equality, expr.Bool(true))
+			}
+			conditions = append(conditions, equality)
+		default:
+			join.LeftKeys, join.RightKeys = append(join.LeftKeys, equality.Args[0]), append(join.RightKeys, equality.Args[1])
+			if kind == Anti {
+				filters = append(filters, call(t.at, expr.OpNot, use{k.binder, s, k.stage}.unknown(equality)))
+			}
 		}
 	}
-	exists := expr.And(slices.Concat(inner.filters, member, []*expr.Expr{expr.Bool(true)})...).Rewrite(func(e *expr.Expr) *expr.Expr {
-		if e.Op == expr.OpColumn {
-			return counts[e.Index]
-		}
-		return nil
-	})
-	if kind == Anti {
-		exists = call(t.at, expr.OpNot, call(t.at, "coalesce", exists, expr.Bool(false)))
-	}
-	return &Filter{join, exists}
-}
-
-// keyed adds the equality of an IN, if there is one, to the keys of a subquery's join.
-func keyed(at int, join *Join, member []*expr.Expr) *Join {
-	for _, equality := range member {
-		if join.LeftKeys != nil && equality.Args[1].MayFail() { // A key would be computed also for the rows that no outer row asks for.
-			join.Condition = expr.And(append(join.Condition.Conjuncts(), equality)...)
-			continue
-		}
-		join.LeftKeys, join.RightKeys = append(join.LeftKeys, equality.Args[0]), append(join.RightKeys, equality.Args[1])
-	}
-	if join.LeftKeys == nil {
-		refuse(at, "the WHERE of this subquery needs an equality between its tables and those of the query around it")
-	}
-	return join
+	join.Left, join.Condition = k.stage.onto(k.input), expr.And(conditions...)
+	k.input = filtered(join, filters)
+	return true
 }

@@ -2,16 +2,17 @@ package sql
 
 import "lockstep/internal/engine/expr"
 
-// A query is one SELECT, or the UNION ALL of other queries.
+// A query is one SELECT, or other queries with an operator between them.
 type query struct {
-	at      int
-	with    []withTable
-	single  *selection
-	parts   []*query
-	order   []orderItem
-	limit   *int64 // noLimit if there is only an OFFSET
-	offset  int64
-	limitAt int
+	at       int
+	with     []withTable
+	single   *selection
+	parts    []*query
+	operator string
+	order    []orderItem
+	limit    *int64 // noLimit if there is only an OFFSET
+	offset   int64
+	limitAt  int
 }
 
 type withTable struct {
@@ -28,6 +29,7 @@ type selection struct {
 	where, having *term
 	groups        []*term
 	groupByAll    bool
+	sets          []groupingSet // nil if there is one, of all groups
 }
 
 type selectItem struct {
@@ -79,7 +81,8 @@ const (
 	tryCastTerm                   // to
 	memberTerm                    // text
 	extractTerm                   // text is the part
-	subqueryTerm                  // query: EXISTS, or IN if it has an argument
+	subqueryTerm                  // query, and text is its kind
+	groupingTerm                  // GROUPING(...)
 	literalTerm                   // only in a filter: text, of the type that is spelled
 )
 
@@ -100,10 +103,12 @@ type term struct {
 
 	below, depth  int // how many terms are below it once it is written out, and how far
 	hasAggregates bool
+	hasSubquery   bool
 	inFilter      bool
 
 	// These are set once its names are resolved.
 	value     *expr.Expr
+	subquery  *subquery
 	shape     int  // the same for equal terms
 	hasColumn bool // outside of aggregates
 	hasAlias  bool
@@ -111,8 +116,10 @@ type term struct {
 
 // over returns t with the given arguments, unless that is too deep.
 func (t term) over(args ...*term) *term {
-	t.args, t.below, t.depth, t.hasAggregates = args, 0, 0, t.kind == aggregateTerm
+	t.args, t.below, t.depth, t.hasAggregates = args, 0, 0, t.kind == aggregateTerm || t.kind == groupingTerm
+	t.hasSubquery = t.kind == subqueryTerm
 	for _, arg := range args {
+		t.hasSubquery = t.hasSubquery || arg.hasSubquery
 		t.hasAggregates, t.inFilter = t.hasAggregates || arg.hasAggregates, arg.inFilter
 		t.below, t.depth = t.below+arg.below+1, max(t.depth, arg.depth+1)
 	}

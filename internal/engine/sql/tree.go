@@ -7,14 +7,14 @@ import (
 )
 
 // A Query is a bound statement. Its tree follows the text: no filter is pushed down, and no column is left out.
-// Only tables between commas may be joined in another order than they were written, so that each join has an equality.
+// Only tables between commas may be joined in another order than they were written, so that a join has an equality where it can.
 type Query struct {
 	Root  Node
 	Names []string // of Root's columns. One that is taken has a suffix, as in a file that DuckDB writes
 }
 
 // A Node is a *Scan, *Values, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit or *UnionAll.
-// None is in a tree twice: each use of a WITH table has its own copy.
+// Each use of a WITH table has its own copy. Only the rows of a subquery may be in a tree twice, and no node has their columns twice.
 type Node interface {
 	// Columns returns those of its rows, each as an expr.Column. A column's number is its own in the whole query,
 	// so expressions still hold when nodes are moved. A node's expressions read only its inputs' columns.
@@ -65,7 +65,7 @@ func (k JoinKind) filters() bool { return k == Semi || k == Anti }
 type Join struct {
 	Kind                JoinKind
 	Left, Right         Node
-	LeftKeys, RightKeys []*expr.Expr // at least one pair. The two of a pair have one type
+	LeftKeys, RightKeys []*expr.Expr // maybe none. The two of a pair have one type
 	Condition           *expr.Expr   // or nil
 }
 

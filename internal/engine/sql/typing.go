@@ -15,6 +15,9 @@ type grouping struct {
 	callsOut          []*expr.Expr
 	// unordered is the place of a list or the like that has no ORDER BY, or 0.
 	unordered int
+	places    map[int]int // in groups, by the shape of each group of the text
+	sets      *sets       // or nil
+	after     stage
 }
 
 func (g *grouping) over(input Node) Node {
@@ -70,6 +73,8 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 	switch {
 	case g == nil && t.kind == aggregateTerm:
 		refuse(t.at, "an aggregate can be only in SELECT, HAVING and ORDER BY, and not within another")
+	case t.kind == groupingTerm && (g == nil || g.columns[t.shape] == nil):
+		return b.groupingBits(t, g)
 	case g == nil:
 	case g.columns[t.shape] != nil:
 		return g.columns[t.shape]
@@ -81,6 +86,9 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 	args := make([]*expr.Expr, len(t.args))
 	for i, arg := range t.args {
 		args[i] = b.typeOf(arg, g)
+	}
+	if t.kind == subqueryTerm {
+		return b.subqueryValue(t, args, g)
 	}
 	e, err := b.apply(t, args)
 	check(t.at, err)

@@ -1,0 +1,31 @@
+# Subqueries, set operations and grouping sets are joins and groupings
+
+**Problem.** Eight of TPC-H's 22 queries were refused, and most of TPC-DS: they have scalar subqueries, `NOT IN`, joins without an equality, `INTERSECT` or `ROLLUP`.
+An operator for each would have had to spill, to be divided among workers and to survive their deaths. Joins and groupings already do all that.
+
+**Decision.** The binder rewrites them all. The workers gained one function, which fails if a count is over 1, and no operator.
+
+| Written | Becomes |
+|---|---|
+| A join without an equality | A join on a constant key. It has few keys, so its smaller side is broadcast, and is cut into pieces by rows if it does not fit |
+| A scalar subquery | A grouping by the correlation's keys, with `count(*)` and `any_value`, and a left join. With `ORDER BY ... LIMIT 1` the aggregate is `first` |
+| One with aggregates and no `GROUP BY` | The same without the check. Its `SELECT` and `HAVING` are computed after the join, where a missing count is 0 |
+| `EXISTS` as a value | A count for each key, and a left join |
+| `IN` as a value | A left join with the distinct values, and another with the counts of rows and of NULLs, which decide between NULL and false |
+| `NOT IN` in `WHERE` | An anti join, and the same counts |
+| `UNION`, `INTERSECT`, `EXCEPT` | A `UNION ALL` that marks the first part's rows, and a grouping by all columns. A join would not match NULLs |
+| Grouping sets | A join with a list of the sets, and one grouping. If every aggregate can be rolled up, the rows are first grouped by all groups |
+
+Some details decide whether the answer is right, or comes in time.
+
+- The check for one row is an expression that may fail. In a correlated subquery it stands after the join, since a key that no outer row has may well have two rows.
+  In any other it stands before the join. After it, the outer condition could fail too, and so could neither be a key nor move below other joins.
+- The empty grouping set has a row even if the input has none. So it gets one row of NULLs, which every aggregate's filter leaves out. A second grouping would have read the input again.
+- The order of joins takes one without a key last, unless a side is sure to have at most one row. An estimate of one row is not enough, since every estimate is at least 1, and a wrong one would make a product of two tables.
+
+**Not chosen.** None of these was built or timed.
+- A mark join, which DuckDB has for `IN` and `EXISTS`. It would read the subquery once. But every way of dividing a join would have to carry the mark and the NULLs.
+- Joining the subquery with the distinct values of the outer columns, which allows any correlation. It computes the outer query twice, and needs keys in which NULL equals NULL. Correlations other than equalities stay limited to semi and anti joins.
+- `INTERSECT ALL` and `EXCEPT ALL`. They must repeat a row by a count, which no operator does. They are refused.
+
+**The test.** The drawn queries have all of these forms, and `test/queries/subqueries_test.go` has the corners. All 22 of TPC-H gave DuckDB's answers at scale 3, with the texts of DuckDB's `tpch` extension, which are not in this repository.
