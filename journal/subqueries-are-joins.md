@@ -29,3 +29,14 @@ Some details decide whether the answer is right, or comes in time.
 - `INTERSECT ALL` and `EXCEPT ALL`. They must repeat a row by a count, which no operator does. They are refused.
 
 **The test.** The drawn queries have all of these forms, and `test/queries/subqueries_test.go` has the corners. All 22 of TPC-H gave DuckDB's answers at scale 3, with the texts of DuckDB's `tpch` extension, which are not in this repository.
+Of TPC-DS's 99 at scale 0.1, 82 did. Two more differ in the name of a `substring` column, which DuckDB 1.5.5 spells with `main.`, and the other 15 have windows.
+
+**What was slow.** Computing a subquery for every key is a waste if the outer query has few. TPC-H's 17th averaged over all parts, and then used a thousandth of them.
+So the optimizer looks for a filtered table from which the other side takes the key, and puts a semi join with a second scan of that table below the grouping (`optimize/reduce.go`).
+It must propose that before the tables are sampled, and withdraws it if the filter turns out to leave over an eighth of the keys.
+
+| CPU seconds at scale 3, two workers, one run each on a busy machine | Without | With | DuckDB |
+|---|--:|--:|--:|
+| 17 | 5.36 | 1.44 | 0.85 |
+| 20 | 2.55 | 1.50 | 0.91 |
+| 2 | 0.87 | 0.95 | 0.32 |

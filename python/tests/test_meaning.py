@@ -179,6 +179,10 @@ OPERATORS = {
     "group": ("SELECT k, {0}, count(DISTINCT k) AS a, count(DISTINCT -k) AS b FROM t GROUP BY ALL", "@", True),
     "max": ("SELECT k, {0} FROM t GROUP BY k", "max(@)", True),
     "least": ("SELECT k, {0} FROM t", "least(@, @)", True),
+    "subquery": ("SELECT k, {0} FROM t a", "(SELECT @ FROM t WHERE k = a.k)", False),
+    "subquery of a maximum": ("SELECT k, {0} FROM t a", "(SELECT max(@) FROM t WHERE k = a.k)", True),
+    "intersect": ("SELECT k, {0} FROM t INTERSECT SELECT k, {0} FROM t", "@", True),
+    "rollup": ("SELECT k, {0} FROM t GROUP BY ROLLUP (k) HAVING GROUPING(k) = 0", "max(@)", True),
     "nullif": ("SELECT k, {0} FROM t", "nullif(@, NULL)", True),
 }
 
@@ -209,6 +213,9 @@ KEYS = [
     "SELECT count(*) FROM t a JOIN t b USING (@) WHERE a.k = 1",
     "SELECT count(*) FROM t WHERE @ IN (SELECT @ FROM t WHERE k = 1)",
     "SELECT count(*) FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.@ = a.@ AND b.k = 1)",
+    "SELECT count(*) FROM t WHERE k < 3 AND @ NOT IN (SELECT @ FROM t WHERE k = 2)",
+    "SELECT count(*) FROM t WHERE k = 9 OR @ IN (SELECT @ FROM t WHERE k = 1)",
+    "SELECT count(*) FROM t WHERE @ = (SELECT @ FROM t WHERE k = 1)",
     "SELECT count(DISTINCT @) FROM t WHERE k = 1",
     "SELECT count(*) FROM t WHERE k = 1 GROUP BY @",
     "SELECT * FROM (SELECT k FROM t WHERE k = 1 ORDER BY @ LIMIT 1)",
@@ -321,6 +328,9 @@ def test_ordered_categories_compare_in_their_order(writer):
         ("SELECT count(*) FROM t a JOIN t b USING (gene)", [5]),
         ("SELECT count(*) FROM t WHERE gene = 'Brca1' AND gene LIKE 'B%a1'", [2]),
         ("SELECT count(DISTINCT gene) FROM t", [2]),
+        ("SELECT gene FROM t GROUP BY ROLLUP (gene) ORDER BY gene", ["apc", "BRCA1", None]),
+        ("SELECT gene FROM t EXCEPT SELECT gene FROM t WHERE gene::VARCHAR = 'brca1'", ["apc"]),
+        ("SELECT (SELECT count(*) FROM t WHERE gene = a.gene) FROM t a ORDER BY 1", [1, 2, 2]),
         ("SELECT count(*) FROM t GROUP BY gene ORDER BY gene", [1, 2]),
         ("SELECT DISTINCT gene FROM t ORDER BY gene", ["apc", "BRCA1"]),
         ("SELECT count(*) FROM t WHERE substring(gene, 1, 1) IN ('b')", [2]),
@@ -359,6 +369,8 @@ def test_sparks_old_calendar_is_kept_or_converted():
         "SELECT max(n) FILTER (WHERE k = 1) AS x FROM t GROUP BY k",
         "SELECT DISTINCT b.s.m AS x FROM t a LEFT JOIN t b ON a.k = b.k + 1",
         "SELECT l[k] AS x FROM t",
+        "SELECT (SELECT n FROM t WHERE k = a.k + 1) AS x FROM t a",
+        "SELECT n AS x FROM t GROUP BY ROLLUP (n)",
     ],
 )
 def test_pandas_reads_large_integers_beside_a_new_null(query):

@@ -41,7 +41,7 @@ func TestAJoinNeedsNoEquality(t *testing.T) {
 
 func TestASubqueryStandsForAValue(t *testing.T) {
 	agreesOnEach(t, `SELECT a FROM t WHERE a > (SELECT avg(a) FROM u)
-		SELECT a, (SELECT max(a) FROM u), (SELECT a FROM u WHERE k = 2), (SELECT a FROM u WHERE k = 99), (SELECT 1), (SELECT NULL) n FROM t
+		SELECT a, (SELECT max(a) FROM u), (SELECT a FROM u WHERE k = 2), (SELECT a FROM u WHERE k = 99), (SELECT 1), (SELECT NULL) + a n FROM t
 		SELECT (SELECT count(*) FROM t), (SELECT st FROM t WHERE a = 3), (SELECT l FROM t WHERE a = 3), ((SELECT 1) UNION (SELECT 1)) AS one
 		SELECT a, (SELECT count(*) FROM v WHERE v.k = u.k), (SELECT count(*) + 1 FROM v WHERE v.k = u.k HAVING count(*) < 1) FROM u
 		SELECT a, (SELECT e FROM v WHERE v.k = t.k AND t.a > 3), (SELECT 7 FROM v WHERE v.k = t.k) FROM t
@@ -109,4 +109,18 @@ func TestGroupingSetsEachGiveTheirGroups(t *testing.T) {
 		SELECT k, GROUPING(k) FROM t GROUP BY (k, s), (a + 1) * 2
 		SELECT k, (SELECT e FROM v WHERE v.k = t.k) FROM t GROUP BY ROLLUP (k)
 		SELECT k, sum(a) FROM u GROUP BY ROLLUP (k) ORDER BY GROUPING(k) DESC, k`)
+}
+
+// The tables are large enough for the subquery's rows to be reduced to the outer query's keys.
+func TestASubqueryThatSkipsUnwantedKeysKeepsItsAnswer(t *testing.T) {
+	tables := map[string]string{
+		"facts": "SELECT nullif(i % 5000, 7) AS k, hash(i) % 1000 AS x FROM range(1200000) _(i)",
+		"parts": "SELECT nullif(i, 107) AS k, i % 100 AS j, CASE WHEN i % 100 = 7 THEN '1' ELSE 'a' END AS s FROM range(6000) _(i)",
+	}
+	withTables(t, tables, func(j judge) {
+		j.answersEach(t, locksteptest.Options{Ranks: 3}, `SELECT k, (SELECT count(*) FROM facts f WHERE f.k = p.k) FROM parts p WHERE j = 7 AND s::INT = 1
+			SELECT count(*) FROM facts f JOIN parts p USING (k) WHERE j = 8 AND x > (SELECT avg(x) FROM facts WHERE k = f.k)
+			SELECT count(n) FROM parts a LEFT JOIN (SELECT k FROM parts WHERE j = 8) b USING (k) JOIN (SELECT k, sum(x) n FROM facts GROUP BY k) g ON g.k = a.k
+			SELECT count(n) FROM (SELECT k FROM parts WHERE j = 8) RIGHT JOIN (SELECT k, sum(x) n FROM facts GROUP BY k) USING (k)`)
+	})
 }

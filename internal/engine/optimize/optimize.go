@@ -4,6 +4,7 @@
 //	traits.go              what the passes know of each kind of node
 //	push.go                each condition goes as far down as it may
 //	limit.go               a limit picks its rows once, and may shorten scans
+//	reduce.go              a grouping below a join may first drop the rows whose keys the join cannot match
 //	order.go               joins are put in order, by the estimates of estimate.go
 //	early.go               an input of a join may be grouped first
 //	lower.go, join.go      only the columns that are read become fields, and each join gets its build side
@@ -114,6 +115,7 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 	root := o.adopt(q.Root, true)
 	output := o.translateAll(q.Root.Columns())
 	root = o.push(root, nil)
+	o.proposeReductions(root)
 
 	o.chooseSampled(root)
 	result := &Result{}
@@ -124,7 +126,7 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 		return nil, err
 	}
 	o.weighCarried(output)
-	root = o.order(root)
+	root = o.order(o.withdrawReductions(root))
 
 	rows := o.lower(root, columnsOf(output...), false)
 	fields := o.fieldsFor(rows, output)

@@ -1,6 +1,7 @@
 package optimize
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -131,6 +132,11 @@ func TestPlans(t *testing.T) {
 		{"floats and structs get computed keys", "SELECT big.s FROM big JOIN mid USING (f, st)", "(big[f s st].compute = mid[f st].compute)"},
 		{"members leave their structs at once", "SELECT b.st.a FROM (SELECT * FROM big) b JOIN mid USING (k)", "(big[k st; [[1 0]]].compute = mid[k])"},
 		{"a struct that is given is read whole", "SELECT st, st.a FROM big", "big[st].compute"},
+		{"a correlated subquery groups only the keys that a filter leaves", "SELECT x FROM mid WHERE j = 3 AND x > (SELECT max(x) FROM huge WHERE k = mid.k)", "((huge[k x]? = mid[k j; j=3].project).group =if mid[k j x; j=3].project)"},
+		{"but all keys if it leaves most", "SELECT x FROM mid WHERE j > 3 AND x > (SELECT max(x) FROM huge WHERE k = mid.k)", "(huge[k x].group =if mid[k j x; j>3].project)"},
+		{"a single row is joined before a table", "SELECT big.s FROM big JOIN mid USING (k) WHERE mid.x > (SELECT max(x) FROM tiny)", "(big[k s] = (mid[k x].compute =if tiny[x].group.compute))"},
+		{"a join without a key comes last", "SELECT big.s FROM tiny, other, big WHERE big.k = other.k", "((big[k s] = other[k]).compute = tiny[k].compute)"},
+		{"a single row completes a key", "SELECT big.s FROM mid, big WHERE mid.k = big.k + (SELECT max(k) FROM tiny)", "((big[k s].compute = tiny[k].group.compute).compute = mid[k])"},
 		{"unread calls are left out", "SELECT k FROM (SELECT k, sum(x) FROM big GROUP BY k)", "big[k].group"},
 		{
 			"a filter crosses keys", "SELECT big.s FROM tiny JOIN mid USING (k) JOIN big ON big.k = mid.k WHERE tiny.k < 5",
@@ -258,5 +264,13 @@ func TestAConditionDoesNotDoubleAtEachSubquery(t *testing.T) {
 	}
 	if size == 0 || size > 2000 {
 		t.Errorf("its filters have %d terms", size)
+	}
+}
+
+func TestAJoinOfTwoLargeTablesNeedsAnEqualityOrARange(t *testing.T) {
+	for condition, want := range map[string]error{"a.x < b.x": ErrNoEquality, "a.x = b.x OR a.k = b.k": ErrNoEquality, "a.x BETWEEN b.k AND b.x": nil} {
+		if _, err := tryPlan(t, "SELECT count(*) FROM huge a, huge b WHERE "+condition); !errors.Is(err, want) {
+			t.Errorf("%s: %v", condition, err)
+		}
 	}
 }

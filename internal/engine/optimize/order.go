@@ -182,6 +182,13 @@ func (r *region) moves() (moves []*move) {
 // they are a last resort. After them come the moves between parts that have no condition.
 func (r *region) keylessMoves(keyed map[[2]*node]*move, lastResort bool) (moves []*move) {
 	for _, l := range r.links {
+		for i := 0; l.Op == expr.OpEqual && !l.isPlain() && i < len(l.Args); i++ { // A single row may be all that an operand lacks to be a key.
+			if parts := freeParts(r.readBy(l.Args[i])); len(parts) > 1 {
+				if single := slices.IndexFunc(parts, (*node).isSingle); single >= 0 {
+					moves = append(moves, &move{parts: [2]*node{parts[1-min(single, 1)], parts[single]}})
+				}
+			}
+		}
 		parts := freeParts(l.needs)
 		if len(parts) != 2 || keyed[[2]*node(parts)] != nil || keyed[[2]*node{parts[1], parts[0]}] != nil {
 			continue
@@ -200,9 +207,10 @@ func (r *region) keylessMoves(keyed map[[2]*node]*move, lastResort bool) (moves 
 
 // freeParts returns the parts of some leaves that do not wait, each once.
 func freeParts(leaves []*leaf) (parts []*node) {
+	seen := map[*node]bool{}
 	for _, l := range leaves {
-		if l.waits == nil && !slices.Contains(parts, l.part) {
-			parts = append(parts, l.part)
+		if l.waits == nil && !seen[l.part] {
+			parts, seen[l.part] = append(parts, l.part), true
 		}
 	}
 	return parts

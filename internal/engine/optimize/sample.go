@@ -48,6 +48,7 @@ func (s *scanned) passing() float64 {
 		filter = s.compile(s.Filter)
 	}
 	passed := 0.0
+	s.passed, s.drawn = nil, 0
 	for _, b := range s.Sample {
 		rows := expr.All(b.Rows())
 		if filter != nil {

@@ -35,6 +35,7 @@ type node struct {
 	order      plan.Order
 	offset     int64 // of a sort. Its limit counts these rows too
 	shared     int   // of a union: the place of the limit whose copies share its rows
+	reduces    bool  // of a semi join: it is there only for speed
 	empty      *bool // once it is known
 }
 
@@ -167,12 +168,17 @@ func (o *optimizer) adoptScan(b *sql.Scan) *node {
 	if len(o.scans) == maxScans {
 		panic(refusal{fmt.Errorf("the query would read its tables more than %d times, once for each DISTINCT in an aggregate and twice for an IN: divide it into several", maxScans)})
 	}
-	n := o.maker(scanning)
-	n.scan = &scanned{Scan: Scan{Table: b.Table, Schema: o.schemas[b.Table]}, number: len(o.scans), parts: map[string]*expr.Expr{}}
-	o.scans = append(o.scans, n.scan)
+	n := o.newScan(b.Table)
 	for i, c := range b.Out {
 		o.bound[c.Index] = o.add(column{name: n.scan.Schema.Fields[i].Name, maker: n, value: expr.Column(i, c.Type)}, c.Type)
 	}
+	return n
+}
+
+func (o *optimizer) newScan(table string) *node {
+	n := o.maker(scanning)
+	n.scan = &scanned{Scan: Scan{Table: table, Schema: o.schemas[table]}, number: len(o.scans), parts: map[string]*expr.Expr{}}
+	o.scans = append(o.scans, n.scan)
 	return n
 }
 
