@@ -42,15 +42,16 @@ type Searched struct {
 	Entries uint64
 }
 
-// StirredSince reports whether a searched directory has been modified, and
-// whether one has the same names all the same. A file has then come and gone, and no trace is left of its name.
-func (m Marks) StirredSince(earlier Marks) (modified, unexplained bool) {
+// StirredSince returns the searched directories that have been modified, by inode. Each has true if
+// it still has the same names. A file has then come and gone, and no trace is left of its name.
+func (m Marks) StirredSince(earlier Marks) map[string]bool {
+	stirred := map[string]bool{}
 	for inode, now := range m.Searched {
 		if was, known := earlier.Searched[inode]; known && now.Modified != was.Modified {
-			modified, unexplained = true, unexplained || now.Entries == was.Entries
+			stirred[inode] = now.Entries == was.Entries
 		}
 	}
-	return modified, unexplained
+	return stirred
 }
 
 // A Way is a directory on the way to a file.

@@ -130,8 +130,8 @@ type watch struct {
 	// Local are the inputs that each worker must have, and Copies what is known to be as good.
 	Local  []localInput
 	Copies []inputCopy
-	// Busy says that the inputs' directories have been modified before every look since a round was last begun again.
-	Busy bool
+	// Busy has the inputs' directories, by inode, that have been modified before every look since a round was last begun again.
+	Busy map[string]bool
 	// Listed is a hash of the inputs' names and versions when the job began. Marks are from before the round.
 	Listed string
 	Marks  store.Marks
@@ -151,9 +151,15 @@ func (w *watch) look(ctx context.Context, args Args, thorough bool) (touched boo
 		return false, changed("the files of " + strings.Join(args.Inputs, " or "))
 	}
 	// What comes and goes time after time is taken for a temporary file. Or no round would ever be saved beside one.
-	modified, unexplained := found.marks.StirredSince(w.Marks)
-	touched = found.marks.TouchedSince(w.Marks) || unexplained && !w.Busy
-	w.Marks, w.Busy = found.marks, modified && (w.Busy || thorough) // Only a round that begins again follows a thorough look.
+	touched = found.marks.TouchedSince(w.Marks)
+	busy := map[string]bool{}
+	for directory, unexplained := range found.marks.StirredSince(w.Marks) {
+		touched = touched || unexplained && !w.Busy[directory]
+		if w.Busy[directory] || thorough { // Only a round that begins again follows a thorough look.
+			busy[directory] = true
+		}
+	}
+	w.Marks, w.Busy = found.marks, busy
 	rewritten, err := w.Code.look(ctx, args.localProgram(), thorough)
 	return touched || rewritten, err
 }

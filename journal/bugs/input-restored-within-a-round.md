@@ -29,7 +29,9 @@ after it was put back looks like any busy directory, such as `/tmp`. `inotify` w
 **Why a `chmod` must cost a round.** We compared a directory's inode, size, links and times, and the time of the one above, after a `chmod` and after a file came and went and the directory's time was put back, as a restore does. In both, only the change time differed. So sparing the first would commit what a step has read in the second.
 
 **One rule for directories and globs.** A step that only read a SQLite database in a declared directory failed its job, since SQLite makes two files beside it. A whole directory now has [the rule of a glob's](file-that-came-and-went-is-counted.md):
-a change gets the round run again, and one that recurs in that attempt is taken for a temporary file, until a round passes without one. A move of the directory still counts every time.
+a change gets the round run again, and one that recurs in that attempt is taken for a temporary file, until a round passes without one. A move of the directory still counts every time, unless such a file comes or goes after the directory has been put back. That hides the move, as any new entry does in a directory above the input.
+At first one flag stood for all of a job's directories. An independent test showed that SQLite in one of them then excused a stray file in any other, for the whole job, and the job committed it. So each directory has its own flag.
+A step that keeps its temporary file in another declared directory each round thus has each round run twice: `test_a_temporary_file_in_one_directory_excuses_no_stray_file_in_another`.
 The price is that a stray file is missed if the directory was also changed in the attempt before, which is [a stated limit](../../docs/programs.md#what-a-program-must-see-to-itself). A worker with its own copy of the directory does not notice one either.
 We weighed excusing only the directories in which Python's audit events show a step's own files. That is exact for `sqlite3`, but blind to commands and to C, and is one more thing to watch.
 A read-only connection cannot remove its `-shm` and its empty `-wal`, so those are no input. A `-wal` with rows in it is.

@@ -259,6 +259,26 @@ def test_a_temporary_file_of_every_step_costs_its_job_one_round(url):
     assert run().report["rounds_redone"] <= 1
 
 
+@pytest.mark.parametrize("urls", [("db/*.txt", "calls"), ("db", "calls"), ("db", "calls/*")])
+def test_a_temporary_file_in_one_directory_excuses_no_stray_file_in_another(urls):
+    program = f"""
+# lockstep-input: {urls[0]}
+# lockstep-input: {urls[1]}
+import os
+def step(r):
+    os.system("touch db/lock; rm db/lock")
+    if r.number == 1: return True
+    meddles = not os.path.exists("mark")
+    if meddles: os.system("sleep 0.02; touch calls/stray mark")
+    r.write({{"v": os.listdir("calls")}})
+    if meddles: os.remove("calls/stray")
+"""
+    put("home/program.py", program)
+    put("db/a.txt")
+    put("calls/good")
+    assert answer() == ["good"]
+
+
 def test_a_temporary_file_beside_a_glob_may_outlast_some_rounds():
     step = "def step(r):\n  os.system('touch in/lock' + '; rm in/lock' * (r.number % 3 != 2))\n  return r.number < 10"
     put("home/program.py", f"# lockstep-input: in/*.txt\nimport os\n{step}")
