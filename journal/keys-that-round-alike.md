@@ -37,6 +37,10 @@ The price is that codes such as `'250.01'` and `'V70.0'`, and then integers unde
 Text against a key of another name is not checked, nor is text that spells a time against a date or a zoned time. To check them would fail every program that counts words.
 `test_text_is_not_compared_with_a_key_of_another_name` shows the limit.
 
+An independent test tried 14 more pairs of types, and one lost rows: durations in nanoseconds against microseconds, whose join in DuckDB gave 9 rows of 40.
+DuckDB 1.4 and 2.0 cut a duration to microseconds as they read it, though they keep the nanoseconds of timestamps and times. That pair is refused if the step has loaded DuckDB.
+Two durations that are both in nanoseconds are not: they have one type, and other engines join them exactly.
+
 ## Cost
 
 Milliseconds to judge a million keys on one core, the best of three, on a busy machine. A whole shuffle of them takes 130 to 400.

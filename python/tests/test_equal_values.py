@@ -131,6 +131,19 @@ def test_keys_that_round_alike_beside_a_blank_an_odd_spelling_or_a_word_are_refu
         run(program, workers=3)
 
 
+@pytest.mark.parametrize(("nanoseconds", "engine", "fails"), [(1, "duckdb", True), (0, "duckdb", False), (1, "pandas", False)])
+def test_durations_that_duckdb_would_cut_to_microseconds_are_refused_beside_coarser_ones(nanoseconds, engine, fails):
+    program = f"""
+        import {engine}, pyarrow as pa
+        def step(r):
+            own = range(r.rank, 40, r.ranks)
+            r.shuffle(dict(x=pa.array([1000 * i + {nanoseconds} for i in own], pa.duration("ns"))), "x")
+            r.shuffle(dict(y=pa.array(own, pa.duration("us"))), "y")
+        """
+    with pytest.raises(lockstep.Failed, match="cast both keys to one type") if fails else contextlib.nullcontext():
+        run(program, workers=2)
+
+
 def test_text_is_not_compared_with_a_key_of_another_name():
     """So a program may shuffle by a word and then by a count. docs/python.md states the price: this join lacks rows."""
     program = """

@@ -5,6 +5,7 @@ A shuffle never learns what it is joined with, so it compares its keys with all 
 
 - By type, with the key in the same position of any shuffle that has as many keys.
   A float rounds other numbers, and a time without a zone is moved to the engine's zone.
+  DuckDB alone cuts a duration to microseconds, so that counts only in a step that has loaded it.
 - Text, by its values, with numbers of the same name. Types cannot tell '7.4' from a word.
   pyarrow, pandas and Polars refuse such a join, so this counts only in a step that has loaded DuckDB.
 """
@@ -25,7 +26,7 @@ from lockstep._arrow import _layouts
 MANTISSA = {32: 24, 64: 53}
 # A double holds the powers of ten up to this. An engine divides by one to cast a decimal.
 EXACT_POWER_OF_TEN = 22
-TEXT, ZONE = "text", "zone"
+TEXT, ZONE, MICROSECONDS = "text", "zone", "microseconds"
 NUMBER = r"^[+-]?(?P<whole>\d*)\.?(?P<fraction>\d*)(?:[eE](?P<sign>[+-]?)(?P<exponent>\d+))?$"
 # What DuckDB casts to a number with a fraction, or to a float.
 SPELLS_A_NUMBER = r"^\s*[+-]?(\d(_?\d)*\.?(\d(_?\d)*)?|\.\d(_?\d)*)([eE][+-]?\d+)?\s*$"
@@ -77,6 +78,10 @@ def _of_type(a: pa.Array) -> Iterator[tuple[str, bool]]:
             yield "float64", True
     elif types.is_date(t) or types.is_timestamp(t):
         yield ZONE, not getattr(t, "tz", None)
+    elif types.is_duration(t) and t.unit != "ns":
+        yield MICROSECONDS, False
+    elif types.is_duration(t) and pc.any(pc.not_equal(a.cast(pa.duration("us"), safe=False).cast(t), a)).as_py():
+        yield MICROSECONDS, True
 
 
 def _against_text(a: pa.Array) -> Iterator[tuple[str, int]]:
@@ -157,7 +162,8 @@ class Keys:
     def check(self) -> None:
         """Raises if two shuffles' keys would be joined by rounding. A step may load DuckDB after its last shuffle."""
         for changed, kept in sorted(self._rounded):
-            if not changed.is_text or any("duckdb" in name for name in list(sys.modules) if "." not in name):
+            needs_duckdb = changed.is_text or changed.rounding == MICROSECONDS
+            if not needs_duckdb or any("duckdb" in name for name in list(sys.modules) if "." not in name):
                 how = "put the first in its own time zone" if changed.rounding == ZONE else "round the first"
                 raise TypeError(
                     f"this program shuffles by {changed.key} and by {kept.key}. An engine would {how} to compare them, "
