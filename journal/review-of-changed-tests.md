@@ -66,3 +66,26 @@ The other closed gaps and deleted scripts were only matched to their replacement
 
 All 146 promises are worded as strongly as in the review's list. P53 and P113 still had an exception for a bug that is fixed, and those are gone.
 The README's 65 known issues are the 67 rows of the full list: one of its lines stands for three.
+
+## After 0.1.0
+
+A second reviewer, who wrote none of the changes either, compared 46f0165c with "Expect a glob to be refused beside the failed job whose files it would match". Its verdicts are model-labelled.
+A script left out the lines that had only moved, and cut each hunk to 14 lines a side. Deleted tests were judged by their names and by the mechanism that went with them, and only a few were read.
+No test was found to be weaker without a change of behaviour that the documents state.
+
+| Test | Verdict |
+|---|---|
+| `TestAJobKeepsToItsRequestsAndBytes` | As strict. Its budgets are the same. It leaves out the repeats that the proxy saw, where it subtracted those that the report counted. The one new allowance is a look at an object for each repeated completion of that object |
+| `TestWorkersDownloadWhileTheJobIsPlannedAndKeepTheirTickets` | As strict. The plan waits for the answers and not only for the requests, and the assertions are the same |
+| `test_a_job_fails_if_its_input_is_swapped_and_put_back_in_every_attempt` | It holds the same limit of three attempts. But its predecessor failed a job for a file that came and went in every attempt, which is excused. That excuse was [too wide, and is mended](bugs/input-restored-within-a-round.md) |
+| `test_a_finished_job_is_not_reported_once_its_table_has_an_unfinished_part`, removed | It covered the guess at whether a finished program is out of date. Without the job's run id, that command is refused whatever the table holds. With it, the job is reported, and the table's visible files are those that it read |
+| The check of the promises allows the deletion of decoys | Narrow enough. The key must be that of a replaced file with the id zero, in the same folder, and the commit must be in the store. No file has such a key |
+| `test_a_txn_outlasts_deltas_retention` | It expects a refusal in place of a report. That refusal needs the txn's record, so the test still fails if the record expires |
+| `TestALookupFailsUnlessEveryAnswerArrives` and `TestALookupTakesNoAnswersToAnotherRequest`, removed | Receipts replace the count and the checksum: `TestAWaveJoinsNoRowUnlessEachKeyGotItsOwnAnswerOnce` |
+| `TestLostFlagsAreToldTheKeysOfTheirOwnMorsels`, and the tests and the path of `test/pairs` for even writing | No table is dealt out of order without even writing. A mutant still tells the keys of another morsel |
+| `TestEachAnswerKeepsAWatchdogQuiet` | Its other half is `TestEachWriteKeepsAWatchdogQuiet` |
+| The tests of pauses after refusals | They have the same limits and numbers of runs. Their seeds count from 0, and so were not picked. They try the same pauses each time |
+| `TestFaults` | Its scenarios and limits are the same. Fewer may run side by side, since all take their cores from one budget |
+| The comparison of expressions with DuckDB | It allows a few last bits only for functions that 0.1.0 lacked |
+| Tests of variables, time zones, questions to nodes, stale lists and origins, removed | Their mechanisms are gone. `test_run_id.py` and `test_own_files.py` hold the refusals that replace them |
+| Gaps that became tests of limits | Each asserts the result that its limit describes, which an expected failure did not |
