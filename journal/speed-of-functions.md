@@ -23,7 +23,7 @@ Ours include the start of five processes: `sum(p)` alone takes 0.5 to 0.8 agains
 `expr/automaton.go` makes one lazily from that package's own compiled program, so the syntax and the meaning stay the library's. It answers only yes or no, for a constant pattern and ASCII text, with at most 256 states. Everything else goes to the library.
 A prefilter by required literals was not built: it would not help the first pattern above, where half of the rows end in one of its literals. `regexp_extract` and `regexp_replace` need the groups' places, and remain the library's.
 
-**Logarithms and powers are our own, for their rounding.** Go's `math.Log10(1000)` is 2.9999999999999996, so `floor(log10(x))` would be wrong at powers of ten. `math.Pow` multiplies repeatedly, and on amd64 `math.Log` is wrong for subnormal numbers.
+**Logarithms and powers are our own, for their rounding.** Go's `math.Log10(1e15)` is 14.999999999999998, so `floor(log10(x))` would be wrong there. (The commit that added them names 1000 from memory, and Go gets that one right.) `math.Pow` multiplies repeatedly, and on amd64 `math.Log` is wrong for subnormal numbers.
 `expr/logarithm.go` carries about 64 bits in pairs of doubles, with tables of 128 steps. Powers of 2 and 10 come out exact, and all edge values are within one unit in the last place of DuckDB's. The trigonometric functions are Go's, and differed by up to 25 units for arguments near 2^63.
 
 **Narrower than DuckDB, on purpose.** `reverse` fails for combining characters, since keeping graphemes together would take Unicode's segmentation tables. Formats, units, groups and options must be constants, so that they are checked before the job starts.

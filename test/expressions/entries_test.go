@@ -58,6 +58,12 @@ var calls = map[expr.Op]string{
 	"strptime":     "@($p, '%Y-%m-%d');@($p, '%c');@($p, '%x %X.%f');@($p, '%xT%T%z');@($p, '%d/%m/%y');@($p, '%a %b %-d %I:%M %p');@($p, '%B');@($p, '%Y%m%d');@($p, '%S.%g')",
 	"try_strptime": "@($p, '%Y-%m-%d');@($s, '%c')",
 
+	"list_value":   "[$x, $x, NULL];[];@(1, 2.5)[$k];$l = [1, 2];$l IN ([1], [], $l);[$k] < [2];coalesce($l, []);[[$k], [], [1, $k]]",
+	"string_split": "@($s, $s);@($s, ',')[$k];len(@($s, NULL))", "array_to_string": "@($l, ', ');@([$x, $x], '');@(string_split($s, 'b'), '+')",
+	"list_contains": "@($l, $k);@([$x, $x], $x);@($l, ['a']);@($l, 1.5)", "list_position": "@($l, $k);@([$x, $x], $x)",
+	"list_sort": "@($l);@([$s, $s, $s]);@([$i, $i, $i])", "list_reverse_sort": "@($l);@([$t, $t, $t])", "list_distinct": "list_sort(@($l));list_sort(@([$s, $s, $s]))",
+	"list_count": "@($l)", "list_sum": "@($l);@([$i, $i, $i])", "list_avg": "@($l);@([$k, $k, $k])", "list_min": "@($l);@([$s, $s, $s])", "list_max": "@($l);@([$t, $t, $t])",
+
 	"count": "@($x);count(*)", "sum": "@($n);@($b)", "avg": "@($n)", "min": "@($x)", "max": "@($x)", "count_if": "@($b)", "bool_and": "@($b)", "bool_or": "@($b)",
 	"var_samp": "@($m);@(c15)", "var_pop": "@($m);@(c15)", "stddev_samp": "@($m)", "stddev_pop": "@($m)", "covar_samp": "@($m, hash % 10);@(id, $m)", "covar_pop": "@($m, hash % 10);@(id, $m)", "corr": "@($m, hash % 10);@(id, $m)", "regr_slope": "@($m, hash % 10);@(id, $m)",
 	"median": "@($x)", "quantile_cont": "@($n, 0.3);@($t, 0.77);@($n, 1)", "quantile_disc": "@($x, 0.5);@(id, 0.07);@(id, 0.29);@(id, 0);@($n, 1e0)",

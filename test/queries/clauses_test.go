@@ -72,3 +72,13 @@ func TestValuesAreATableAndASelectNeedsNoFrom(t *testing.T) {
 		j.answersEach(t, locksteptest.Options{Ranks: 3, Exchange: lockstep.ExchangeStore}, lines)
 	})
 }
+
+func TestListsAreMadeComparedAndWritten(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT i, [i % 3, i % 5] AS l, nullif('a;b' || i % 7, 'a;b3') AS s FROM range(20000) _(i)"}, func(j judge) {
+		j.answersEach(t, locksteptest.Options{Ranks: 3}, `SELECT i, l FROM t WHERE l = [1, 2] OR l IN ([0, 0], [])
+			SELECT count(*) FROM t WHERE l > [1] AND l <= [2, 1]
+			SELECT i, string_split(s, ';'), [s, NULL], [l, [i]], ['x'], list_reverse_sort(l), list_sum(l) FROM t
+			SELECT string_split(s, ';') AS parts, array_to_string(list_sort(list(DISTINCT i % 4)), '') FROM t WHERE list_contains(l, 1) GROUP BY ALL
+			SELECT name, count(*) FROM t JOIN (VALUES ([1, 1], 'ones'), ([], 'none')) n(l, name) USING (l) GROUP BY name`)
+	})
+}

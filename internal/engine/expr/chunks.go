@@ -118,7 +118,7 @@ func (c *chunker) reserving(op operation, size func(out *vector, args []*vector)
 		if c.reserve(bytes, out); bytes > unplannedBytes && (c == nil || c.room == 0) {
 			fail("an expression computes a string of %d MiB, and the limit for a constant is %d", bytes>>20, unplannedBytes>>20)
 		}
-		if bytes > chunkBytes { // Growing by steps would take several times as much.
+		if bytes > chunkBytes && out.kind.isBytes() { // Growing by steps would take several times as much.
 			out.data = mem.Fresh(bytes)[:0]
 		}
 		op(out, args)

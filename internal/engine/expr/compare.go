@@ -116,7 +116,7 @@ func (c compiler) in(e *Expr) kernel {
 	var others, tests []kernel
 	value, constants, picked := c.compile(e.Args[0]), newVector(e.Args[0].Type), new(vector)
 	for item := range e.items {
-		if !item.isConstant() {
+		if !item.isConstant() || item.Type.Kind.isNested() {
 			others = append(others, c.compile(item))
 		} else if k := (compiler{folding: true}).compile(item); try(func() { values = k(nil, All(1)) }) != nil || values.isNull(0) {
 			others = append(others, k)
@@ -127,7 +127,7 @@ func (c compiler) in(e *Expr) kernel {
 	// The first test has all the rows, and computes the value for the later ones.
 	next := func(columns []columnar.Column, rows []int32) *vector { values = value(columns, rows); return values }
 	again := func([]columnar.Column, []int32) *vector { return picked.pick(values, open.places) }
-	if constants.n > 0 { // No struct or list is a constant.
+	if constants.n > 0 {
 		tests, next = append(tests, strict(e.Type, memberOf(constants, c.chunks.spareSlots()), next)), again
 	}
 	truth, isEqual := newVector(e.Type), comparer(equal)

@@ -144,7 +144,7 @@ type rangeFilter struct {
 func (c compiler) asRange(e *Expr) *rangeFilter {
 	const mostExact = 1 << 62 // A constant below this is no infinity, and has neighbours.
 	side, constant, accepted := againstConstant(e)
-	if side == nil || accepted == less|greater || constant.isNull(0) || constant.magnitude() > mostExact {
+	if side == nil || side.Type.Kind.isNested() || accepted == less|greater || constant.isNull(0) || constant.magnitude() > mostExact {
 		return nil
 	}
 	factor := int64(1)

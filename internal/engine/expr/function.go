@@ -37,7 +37,7 @@ const (
 	Divides        // a duration by a number or by another
 	KeepsUnit      // of its first operand, as abs and avg do
 	Interpolates   // KeepsUnit for numbers and times, and PicksExtreme for the rest
-	Collects       // into a list, whose elements have no meaning
+	Collects       // into a list or from one. It refuses any meaning that would be lost
 )
 
 // A function is all that is known of one operation on rows. There are no defaults: define refuses an entry that leaves something unsaid.
@@ -123,6 +123,7 @@ func init() {
 	define("Strings", stringFunctions(), characterFunctions())
 	define("Patterns", patternFunctions())
 	define("Dates and times", calendarFunctions(), timeFormatFunctions())
+	define("Lists", listFunctions())
 	defineAggregates("Aggregates", basicAggregates(), momentAggregates(), quantileAggregates(), pickingAggregates(), collectingAggregates())
 }
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// Package math's logarithms and powers miss exact results: its Log10(1000) is 2.9999999999999996, so that floor(log10(p)) would be wrong.
+// Package math's logarithms and powers miss exact results: its Log10(1e15) is 14.999999999999998, so that floor(log10(p)) would be wrong.
 // These carry about 64 bits and round once, so they nearly always give the nearest double, as C's do.
 
 // A pair is the sum of a double and a much smaller one.

@@ -139,7 +139,7 @@ func (c compiler) rangeTest(e *Expr, want int64) func() bool {
 			}
 		}
 	}
-	if side == nil || !keepsOrder(side) {
+	if side == nil || side.Type.Kind.isNested() || !keepsOrder(side) {
 		return func() bool { return true }
 	}
 	if want == 0 {

@@ -48,10 +48,8 @@ func treat(op expr.Op, args []*expr.Expr) (result func(*expr.Expr) *expr.Expr, _
 		copy(args, values)
 		return func(e *expr.Expr) *expr.Expr { return with(restore(e), c.Chosen()) }, err
 	case expr.Collects:
-		args[0] = proleptic(first)
-		c = Of(args[0])
-		if cmp.Or(annotation.Alike(c.Undated(), annotation.Plain), c.CheckOrderedAsStored(), c.CheckConverted()) != nil || c.IsVariant() {
-			return nil, fmt.Errorf("%v, which a list of them would lose: cast them to the type that stores them, such as BIGINT or VARCHAR", c)
+		if err := asElements(args); err != nil {
+			return nil, err
 		}
 		return func(e *expr.Expr) *expr.Expr { return computed(e, args[0]) }, nil
 	case expr.KeepsUnit, expr.Computes:
@@ -67,4 +65,15 @@ func treat(op expr.Op, args []*expr.Expr) (result func(*expr.Expr) *expr.Expr, _
 		return func(e *expr.Expr) *expr.Expr { return counting(f, made(e, args), args) }, nil
 	}
 	return nil, untreated(op)
+}
+
+// asElements puts values in the form that the elements of a computed list have, which mean only what their type says.
+func asElements(values []*expr.Expr) error {
+	for i, v := range values {
+		values[i] = proleptic(v)
+		if c := Of(values[i]); cmp.Or(annotation.Alike(c.Undated(), annotation.Plain), c.CheckOrderedAsStored(), c.CheckConverted()) != nil || c.IsVariant() {
+			return fmt.Errorf("%v, which a list that is computed would lose: cast them to the type that stores them, such as BIGINT or VARCHAR", c)
+		}
+	}
+	return nil
 }

@@ -30,6 +30,16 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 		return extreme(op, args)
 	case expr.PicksOne:
 		return oneOf(args, func(values []*expr.Expr) (*expr.Expr, error) { return expr.Call(op, values...) })
+	case expr.Collects:
+		args = slices.Clone(args)
+		if err := asElements(args); err != nil {
+			return nil, err
+		}
+		e, err := expr.Call(op, args...)
+		if err != nil {
+			return nil, err
+		}
+		return computed(e, args...), nil
 	case expr.TakesPart:
 		return part(expr.Call(op, args...))
 	case expr.Computes, expr.Searches, expr.Adds, expr.Multiplies, expr.Divides, expr.KeepsUnit:

@@ -211,6 +211,13 @@ func (p *parser) primary() *term {
 		return p.typeName().over(p.stringLiteral())
 	case after.key == "(" && (isName(t) || t.key == "cast" || t.key == "left" || t.key == "right"):
 		return p.call()
+	case p.skip("["):
+		var elements []*term
+		if !p.skip("]") {
+			elements = p.expressions()
+			p.expect("]")
+		}
+		return function(t.at, "list_value", elements...)
 	case t.key == "case":
 		return p.cases()
 	}
