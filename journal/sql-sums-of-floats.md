@@ -20,3 +20,8 @@ It is not exact: 1e100, -1e100 and 1 sum to 0 in every order. Ordinary addition 
 
 An average of integers or decimals has an exact sum. DuckDB divides that in a `long double`, and so rounds twice. We do the same where the quotient is nearly halfway
 between two doubles.
+
+## The state that travels
+
+A partial state was six columns of 8 bytes. With many groups most states have one value, so each value became 48 bytes. It is one string of about 18.
+`avg` of 10 million doubles in 2 million groups, on four workers and four cores, in four alternating runs: 2.8 to 3.1 s of user CPU before, and 2.3 to 2.8 after.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"math/big"
-	"slices"
 	"unsafe"
 
 	"lockstep/internal/data/columnar"
@@ -85,8 +84,7 @@ func summing(average bool) func(*Aggregate) (accumulator, Type) {
 		if t := a.Args[0].Type; !t.Kind.isFloat() {
 			return &exactSums{scale: t.Scale}, Type{Kind: Blob}
 		}
-		names := []string{"count", "high", "low", "lower_high", "lower_low", "bin"}
-		return &floatSums{average: average}, Type{Kind: Struct, Names: names, Children: slices.Repeat([]Type{{Kind: BigInt}}, len(names))}
+		return &floatSums{average: average}, Type{Kind: Blob}
 	}
 }
 
@@ -242,11 +240,6 @@ func (a *exactSums) merge(v *vector, groups []int32) {
 	}
 }
 
-// memberPair returns the number whose halves are two members of the ith of some partial states.
-func memberPair(v *vector, first, i int) int128 {
-	return int128{v.children[first].ints[i], uint64(v.children[first+1].ints[i])}
-}
-
 // setMembers fills in the ith of some partial states, which must be done in order.
 func setMembers(out *vector, i int, values ...int64) {
 	for j, member := range out.children {
@@ -376,16 +369,32 @@ func (s floatSum) float() float64 {
 	return math.Ldexp(x.float(), exponent)
 }
 
-func (a *floatSums) merge(v *vector, groups []int32) {
-	for i, g := range groups {
-		a.states[g].add(floatSum{count: v.children[0].ints[i], upper: memberPair(v, 1, i), lower: memberPair(v, 3, i), bin: v.children[5].ints[i]})
-	}
-}
-
+// partial gives few bytes, since most states that travel are of one value: the count, the bin, the low halves, and the high ones unless they are mere signs.
 func (a *floatSums) partial(out *vector, groups []int32) {
+	data := out.data[:0]
 	for i, g := range groups {
 		s := &a.states[g]
-		setMembers(out, i, s.count, s.upper.high, int64(s.upper.low), s.lower.high, int64(s.lower.low), s.bin)
+		out.starts[i], data = len(data), append(binary.AppendUvarint(data, uint64(s.count)), byte(s.bin))
+		data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, s.upper.low), s.lower.low)
+		if !s.upper.isNarrow() || !s.lower.isNarrow() {
+			data = binary.AppendVarint(binary.AppendVarint(data, s.upper.high), s.lower.high)
+		}
+		out.ends[i] = len(data)
+	}
+	out.data = data
+}
+
+func (a *floatSums) merge(v *vector, groups []int32) {
+	for i, g := range groups {
+		count, n := binary.Uvarint(v.bytes(i))
+		state := v.bytes(i)[n:]
+		s := floatSum{count: int64(count), bin: int64(state[0])}
+		s.upper, s.lower = wide(int64(binary.LittleEndian.Uint64(state[1:]))), wide(int64(binary.LittleEndian.Uint64(state[9:])))
+		if highs := state[17:]; len(highs) > 0 {
+			s.upper.high, n = binary.Varint(highs)
+			s.lower.high, _ = binary.Varint(highs[n:])
+		}
+		a.states[g].add(s)
 	}
 }
 
