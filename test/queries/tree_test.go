@@ -141,6 +141,9 @@ func callOf(c sql.Call) string {
 		args += ", " + valueOf(c.Parameter)
 	}
 	keys := c.Order
+	if n := len(keys); c.Distinct && n > 0 && c.Distinguished()[0] != c.Args[0] { // The binder has added the value before its cast, which DuckDB would refuse.
+		keys = keys[:n-1]
+	}
 	for i := 0; c.Sorts() && i < len(c.Args); i++ {
 		keys = append(slices.Clip(keys), expr.SortKey{Value: c.Args[i]})
 	}
