@@ -2,7 +2,6 @@
 
 import json
 import pickle
-import sys
 import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -17,9 +16,6 @@ from lockstep._arrow._layouts import Path
 from lockstep._worker._connection import Outgoing, Part
 
 SLICE = 1 << 20  # How many values are cast at once, since a cast copies them.
-
-# The rounds that release 0.1.0 has saved name `Contents` in this module.
-sys.modules["lockstep._output"] = sys.modules[__name__]
 
 
 class _ForPandas(NamedTuple):

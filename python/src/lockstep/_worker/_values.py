@@ -13,9 +13,6 @@ ARRAY, TABLE, PICKLE = b"A", b"T", b"P"
 ALIGNMENT = 16  # bytes, of the widest number
 USER_DEFINED = 2  # as `isbuiltin` of a dtype
 
-# The states that release 0.1.0 has saved name `decode` in this module.
-sys.modules["lockstep._values"] = sys.modules[__name__]
-
 
 def is_array(value: Any) -> bool:
     """Reports whether a value is a NumPy array and nothing but its bytes. A program that has one has imported NumPy."""
