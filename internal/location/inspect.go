@@ -364,7 +364,7 @@ func (sub Submission) changesSince(log *joblog.History) string {
 		return ""
 	case !slices.Equal(versions(first.Inputs)[joblog.ProgramInput], versions(inputs)[joblog.ProgramInput]):
 		// Another version may name the same files otherwise.
-		return ", which another version of the program or of Lockstep began (the program was changed), and only that version resumes"
+		return ", which another version of Lockstep began, or another version of the program (the program was changed), and only that version resumes"
 	case first.Format < joblog.ChangeTimesSince && slices.ContainsFunc(first.Inputs, inDirectory):
 		return ", which an earlier release of Lockstep began, whose record of files in a directory cannot be compared with this one's"
 	default:
