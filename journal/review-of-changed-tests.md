@@ -71,7 +71,7 @@ The README's 65 known issues are the 67 rows of the full list: one of its lines 
 
 A second reviewer, who wrote none of the changes either, compared 46f0165c with "Expect a glob to be refused beside the failed job whose files it would match". Its verdicts are model-labelled.
 A script left out the lines that had only moved, and cut each hunk to 14 lines a side. Deleted tests were judged by their names and by the mechanism that went with them, and only a few were read.
-No test was found to be weaker without a change of behaviour that the documents state.
+Of later changes, only those in the table were judged. Two tests had lost a part, and have it back. No other was found to be weaker without a change of behaviour that the documents state.
 
 | Test | Verdict |
 |---|---|
@@ -88,4 +88,11 @@ No test was found to be weaker without a change of behaviour that the documents 
 | `TestFaults` | Its scenarios and limits are the same. Fewer may run side by side, since all take their cores from one budget |
 | The comparison of expressions with DuckDB | It allows a few last bits only for functions that 0.1.0 lacked |
 | Tests of variables, time zones, questions to nodes, stale lists and origins, removed | Their mechanisms are gone. `test_run_id.py` and `test_own_files.py` hold the refusals that replace them |
-| Gaps that became tests of limits | Each asserts the result that its limit describes, which an expected failure did not |
+| Gaps that became tests of limits | Those that were read assert the result that their limit describes. The script of two clocks takes either winner, as its limit does, and requires a whole output and a refusal if the clocks agree |
+| `test_the_next_commit_remembers_a_rollback` | It had lost its overwrite, which is back. A txn from before the rollback is then refused, where 0.1.0 reported it |
+| `test_an_equality_delete_counts_only_for_older_files` | It had lost its overwrite from the table's files, which is back as a refusal |
+| `TestRandomFiltersAndPartitionings` | As strict. Its files name a trusted writer, without which nothing would be skipped |
+| `TestWhatIsTrustedOfRealWritersIsTrue` | Stricter than the test of fastparquet's categoricals: it compares all that is admitted of 15 writers' files with their rows |
+| `TestNoFileIsPublishedThatAnInputsGlobWouldFind`, `TestAStoredPartitionValueMustBeOneThatItsPathCanMean` | Each follows a new refusal, and asserts it |
+| `TestATableThatLacksAFileIsNeitherReadNorAddedToByAnotherGen`, `TestAReplacementAcceptsTheFilesThatItsPredecessorWrote` | The same `gen` may finish its tables, and another is still refused. The second writes the files first, so that they are there to be accepted |
+| `test/pairs` forges no shortage for a set of one row | Right. A job must fail if one row has no room, so that forgery had no right outcome but a failure. The shortage in an empty part is still forged, and [was fixed](bugs/empty-part-of-a-sort-has-no-room.md) |

@@ -195,16 +195,23 @@ def test_a_corrected_txn_reads_its_pipe_once(lake, verb):
     assert held(lake) == ONCE
 
 
-def test_the_next_commit_remembers_a_rollback(lake):
+@pytest.mark.parametrize("mode", ["append", "overwrite"])
+def test_the_next_commit_remembers_a_rollback(lake, mode):
     call(lake, txn="kept")
     before = lake.version()
     call(lake)
     lake.restore(before)
-    call(lake, txn="next")
+    call(lake, txn="next", mode=mode)
     lake.forget_history()
-    assert call(lake, txn="kept").report["already_committed"]
+    rows = held(lake)
+    if mode == "append":
+        assert call(lake, txn="kept").report["already_committed"]
+    else:  # Its files have gone, and commits vouch only for txns since the last rollback.
+        with pytest.raises(lockstep.Refused, match="cleared the history"):
+            call(lake, txn="kept")
     with pytest.raises(lockstep.Refused, match="rolled back"):
         call(lake)
+    assert held(lake) == rows
 
 
 def test_a_table_that_was_created_anew_has_changed(keys):

@@ -102,6 +102,8 @@ def test_an_equality_delete_counts_only_for_older_files():
     lake = Iceberg()
     listed = write(ROWS, lake.create(ROWS.schema), txn="older").files()
     test_iceberg.delete_rows(lake.load(), "deletes.parquet", listed, [0], DataFileContent.EQUALITY_DELETES)
+    with pytest.raises(lockstep.Refused, match="give the table itself"):
+        write(listed, lake.load(), mode="overwrite")
     with pytest.raises(lockstep.Error, match="read the table itself"):
         write(ROWS, lake.load(), txn="older").files()
     assert write(OTHER, lake.load()).dataset().count_rows() == 1
