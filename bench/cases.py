@@ -73,7 +73,7 @@ def engines(data):
 ALL = {
     "model": Case("the main job on 64 smaller workers in dilated time; by name also on 1000 (60 GB), and on 8", {
         "flat": modelled(Model()),
-        "burst": modelled(Model(burst=300 << 20, cores=40)),
+        "burst": modelled(Model(burst=300 << 20, cores=48)),
         "faults": modelled(Model(faults=True)),
         "2GiB": modelled(Model(gib=2)),
         "fast": modelled(Model(mbit=3000, cores=48)),

@@ -40,8 +40,9 @@ class Model:
     @property
     def data(self) -> Data:
         rows, part = SHARE // self.shrink, self.workers / FULL_SIZE
-        return Data(rows * self.workers, flags=("--share", rows, "--variant-files", round(VARIANT_FILES * part),
-                                                "--sample-files", round(SAMPLE_FILES * part), "--group-bytes", GROUP_BYTES // self.shrink))
+        files = ("--variant-files", round(VARIANT_FILES * part), "--sample-files", round(SAMPLE_FILES * part))
+        return Data(rows * self.workers, samples=max(rows * self.workers * 3 // 20, 2 * rows),  # gen --share needs the latter
+                    flags=("--share", rows, *files, "--group-bytes", GROUP_BYTES // self.shrink))
 
 
 @contextlib.contextmanager
