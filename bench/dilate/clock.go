@@ -2,7 +2,7 @@ package main
 
 // Time is slowed in Go's library, below all of the product: in the runtime for clocks, timers and deadlines,
 // and in package syscall for the times that TCP is told and that it reports.
-var libraryFiles = []string{"runtime/time.go", "runtime/netpoll.go", "syscall/syscall_linux.go", "time/sleep.go"}
+var libraryFiles = []string{"runtime/time.go", "runtime/netpoll.go", "runtime/proc.go", "syscall/syscall_linux.go", "time/sleep.go"}
 
 var libraryEdits = []edit{
 	{`\treturn time_now\(\)\n}\n`, `
@@ -36,6 +36,8 @@ func init() {
 	begin(`func newTimer\(when, period int64,`, "when, period = dilate(when), dilate(period)"),
 	begin(`func resetTimer\(t \*timeTimer, when, period int64\)`, "when, period = dilate(when), dilate(period)"),
 	begin(`func poll_runtime_pollSetDeadline\(pd \*pollDesc, d int64,`, "if d > 0 { d = dilate(d) }"),
+	// The scheduler's monitor would otherwise poll so many times in each of the job's seconds, which takes a third of the CPU of 1,000 workers.
+	{`\t\tusleep\(delay\)\n`, "usleep(delay * uint32(dilation))\n"},
 
 	// Every system call of every package ends here. The stack cannot move in it, so the address of a variable holds.
 	{`\tr1, r2, errno = linux\.Syscall6\(trap, a1, a2, a3, a4, a5, a6\)\n\terr = Errno\(errno\)\n\treturn\n}\n`, `
