@@ -11,7 +11,7 @@ from lives import short_lives
 from model import Model, modelled
 from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
                    mpi, phases, redone, relatives, rival, routes, spilled, stages, tenth_of_cpu)
-from yardsticks import BURST, COLD, GIGABYTE, LONG, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, fewer_sides, with_memory
+from yardsticks import BURST, COLD, GIGABYTE, LONG, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, fewer_sides, short_lived, with_memory
 
 # The summary compares the other sides with one named "clean", or "faults" with "flat". A table takes the summary's place.
 # If a case is light, --labs of its sides may run at once, after the first. Its extra sides run only if they are named.
@@ -78,7 +78,7 @@ ALL = {
         "2GiB": modelled(Model(gib=2)),
         "fast": modelled(Model(mbit=3000, cores=48)),
         # So small a worker spends most of its CPU on what does not shrink, so it is held to no limit.
-        "1000": modelled(Model(workers=1000, shrink=64, cores=200, flags=("--cores", 1000))),
+        "1000": modelled(Model(workers=1000, shrink=64, cores=320, flags=("--cores", 1000))),
         "8": modelled(Model(workers=8, cores=4)),
     }, extra=("1000", "8")),
     "slice": Case("16 of the main job's 1,000 workers, with their rows, links and share of S3's requests", {
@@ -101,9 +101,9 @@ ALL = {
     "shuffle-faults": Case("the case faults with the shuffle plan", fault_sides(SHUFFLED), table=fault_table, light=True),
     "burst-faults": Case("the case slice-faults with the burst", fault_sides(BURST), table=fault_table),
     "fewer": Case("the job of the case faults with 70% of the workers that it asks for, also on the grid", fewer_sides(GIGABYTE), light=True),
-    "lifetimes": Case("a join of about 100 s on 8 workers at 16 Mbit/s, whose workers live for a half, a fifth and a tenth of that", {
+    "lifetimes": Case("a long join on 8 workers at 16 Mbit/s, which live for a half, a fifth and a tenth of a clean run", {
         "clean": clean(LONG),
-        **{str(lives): clean(dataclasses.replace(LONG, flags=("--lifetime", f"{100 // lives}s"))) for lives in (2, 5, 10)},
+        **{str(lives): short_lived(LONG, lives) for lives in (2, 5, 10)},
     }, repeats=1, light=True, timeout=1000),
     "lives": Case("20M x 3M rows with wide, nested build rows on 32 workers at 8 Mbit/s: lives of 60 s, and a bad store too",
                   short_lives(32), repeats=1, light=True, timeout=1500),

@@ -9,8 +9,9 @@ import os
 import pathlib
 import statistics
 import tempfile
+from collections.abc import Callable
 
-from bench import OLD, Data, Failure, dollars, join_flags, recheck, remove
+from bench import OLD, Bench, Data, Failure, dollars, join_flags, recheck, remove
 
 WORKERS, FULL_SIZE = 16, 1000
 CORES_PER_GIB = 1024 / 1769  # on Lambda
@@ -37,7 +38,7 @@ REUSED = dataclasses.replace(SLICE, flags=("--link-burst", "150MiB"))
 COLD = dataclasses.replace(SLICE, flags=("--cold-start", "2.4s"))
 GIGABYTE = Job(Data(20_000_000, s3=True), 120, None)
 SHUFFLED = dataclasses.replace(GIGABYTE, flags=("--plan", "shuffle"))
-# A worker loads its partition in about a second. In ten it writes four of S3's least parts, which the server enforces.
+# A worker loads its partition in about a second. In its shortest life it writes several of S3's least parts, which the server enforces.
 LONG = Job(Data(28_000_000, s3=True, samples=400_000), 16, 1, gib=1, workers=8)
 
 # When a fault begins, as a share of a clean run's time from the first started worker to the last saved round.
@@ -150,6 +151,18 @@ def faulty(job, fault, moment):
         if len(hits) != fault.get("count", 1) or max(times_of(hits, "fault")) > max(times_of(events, "saved")):
             raise Failure("the fault did not hit its workers before the last round was saved")
         return figures | {"at": at}
+
+    return side
+
+
+def short_lived(job: Job, lives: int) -> Callable[[Bench], dict]:
+    """The job with workers that live for a part of the last clean run of the same version."""
+
+    def side(bench: Bench) -> dict:
+        if (bench.timed, job) not in bench.clean_seconds:
+            clean(job)(bench)
+        life = bench.clean_seconds[bench.timed, job] / lives
+        return run(bench, dataclasses.replace(job, flags=(*job.flags, "--lifetime", f"{life:.1f}s")))[0] | {"life": life}
 
     return side
 
