@@ -27,7 +27,8 @@ func (r *roster) addShortcuts(most int) {
 	}
 }
 
-// advanceShortcut is advance for a shortcut. The grid's links come first, and ports are never guessed.
+// advanceShortcut is advance for a shortcut. Ports are never guessed. The grid must be complete first, since
+// all ranks wait for its last link, whose handshake would queue behind hundreds. See journal/one-hop.md.
 func (d *dialer) advanceShortcut(p *peer) {
 	e, plan := d.effort(p), d.roster.plan(p)
 	switch l := e.connection(); {
@@ -36,7 +37,7 @@ func (d *dialer) advanceShortcut(p *peer) {
 			d.links.close(l, errStalled)
 		}
 	case !p.isRegistered() || e.failures >= shortcutTries || plan.Method != punch.Connect && plan.Method != punch.Simultaneous:
-	case !d.routes.wasComplete && d.now < d.routes.progressAt+checkInterval:
+	case !d.routes.wasComplete:
 		d.schedule.wakeAt(p, d.now+checkInterval/4)
 	default:
 		d.connect(p, plan)

@@ -46,6 +46,32 @@ func TestCallsTakeAShortcutAndTheGridWhenThatBreaks(t *testing.T) {
 	}
 }
 
+func TestShortcutsWaitUntilTheGridIsComplete(t *testing.T) {
+	t.Parallel()
+	j := newJob(t, 9)
+	j.grid, j.shortcuts = true, true
+	j.addRendezvous(it.AnyPort)
+	const late = 2 // a neighbour of ranks 0 and 8
+	for r := range wire.Rank(len(j.ranks)) {
+		if r != late {
+			j.start(r, 1)
+		}
+	}
+	from, call := j.ranks[0], routedFrame{Frame: request(j.ranks[0], j.ranks[8])}
+	hasShortcut := func() bool {
+		return askLoop(from.inbox, func() *link { return from.forwarder.shortcut(&call) }, nil) != nil
+	}
+	if time.Sleep(4 * checkInterval); hasShortcut() {
+		t.Error("a shortcut was punched while a neighbour had no link")
+	}
+	j.start(late, 1)
+	for deadline := time.Now().Add(it.Timeout); !hasShortcut(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("no shortcut has come")
+		}
+	}
+}
+
 func TestBothEndsChooseTheSameShortcutsAndLeaveDescriptorsForTheStore(t *testing.T) {
 	for _, ranks := range []int{500, 1000, 4000} {
 		rosterOf := func(rank wire.Rank) *roster {
