@@ -71,7 +71,7 @@ A lone asker can meet that wait twice at a server, in `hesitate` and in `awaitTu
 On 17 machines: how do the join and a query of three joins stand against Spark, Daft, b816a44 and the baseline? On five: is the answer exact when whole machines are cut off, paused and lose power?
 On 64: what do the scale model and the full job take on the final code, in turns with b816a44?
 
-[The figures](../docs/benchmarks.md) are in the manual. What they taught:
+[The figures](#the-figures-against-b816a44-and-the-goals) are below. What they taught:
 
 - **The redesign made faults cheap, and a clean run no faster.** On the slice, on 17 machines and at full size it is level with b816a44. An earlier 0.88 on the slice came from that version's slow turns: three turns cannot tell 10%.
 - **The cascade did not return** in the first full job, which had one leftover round, of 19 s. But 1.1 billion rows were given out again, and it moved 1,337 GB where b816a44 moved 1,031, on nearly twice the CPU.
@@ -92,3 +92,41 @@ The fifth run passed, in 557 s. Each of the four before it failed one test.
 | `TestOthersFinishTheRowsOfADeadWorker` | [A data race](bugs/a-reader-began-as-its-round-ended.md) | Fixed |
 | `queued-data-starves-the-control-connection.py`, an expected failure | Its bug had not shown after 90 s, and its bytes alone take 72 s, so it could not tell | Its job now has 170 s. 24 of 24 runs then showed the bug. Nobody else has checked this change |
 | `TestAThrottledWorkerIsSlowAndCanStillBeFrozenFromOutside` | Probably that the lab looks for a pending stop and then wakes the process, in two steps. 24 other labs were running | **Nothing.** It may fail again |
+
+## The figures against b816a44 and the goals
+
+These are of 021c6009. b816a44 was the fastest earlier version, and does not keep a table's order, spill or run SQL. The slice:
+
+| Side | Seconds | b816a44 | Ratio of medians | Goal | Requests a worker |
+|---|---|---|--:|--:|--:|
+| `flat` | 10.6, 10.6, 10.9 | 12.5, 10.5, 10.4 | 1.01 | 0.72 | 36 |
+| `burst`: with Lambda's burst of 300 MiB | 9.0, 9.8, 9.3 | 9.2, 9.1, 8.8 | 1.03 | 0.62 | 41 |
+| `2GiB`: with that memory and its CPU | 11.2, 11.6, 12.4 | 11.8, 12.1, 11.4 | 0.98 | 0.75 | 36 |
+| `any-order` | 9.7, 10.0, 10.7 | | | | 36 |
+| `recheck`: with `--recheck always` | 12.6, 13.4, 13.1 | | | | 43 |
+
+**The goals for time are missed,** as are those of 35 requests and of 1.5 s for the recheck. A worker writes 369 MB, or 316 with `--any-order`; b816a44 writes 320.
+The uplink alone needs 6.4 s, and [the journal](last-seconds-of-the-slice.md) names the other seconds.
+
+The medians of the faults' table that missed their goals were those of slow links: one that is slow early added 4.0 s for a goal of 3, three added 6.5 for 5, and four added 6.7 early and 8.1 late for 5.
+Half way through the slice (`slice-faults`), a slow link adds 1.4 s and a death 1.2. For b816a44 they add 3.2 and 4.5.
+
+On 17 machines, b816a44 took 17.1, 13.7 and 20.2 s for the join, and the [baseline](baseline.md) 28.5.
+The join took 1.14, 1.45 and 1.35 times its bytes over plain TCP's rate, where the goal is 1.25. It is no faster than b816a44, within the noise.
+The query takes 0.56 of Spark's time, where the goal is a third.
+
+On 64 machines:
+
+| Seconds | Lockstep | b816a44 | Ratio of medians | Goal |
+|---|---|---|--:|--:|
+| [The scale model](past-runs-on-machines.md#the-scale-model) | 25.3, 25.6, 24.8 | 21.6, 22.9, 27.4 | 1.10 | 0.7 |
+| With the burst | 21.7, 19.2, 18.9 | 22.2, 20.3, 19.4 | 0.94 | 0.7 |
+| With ten late deaths and a slow link | 27.6, 28.1, 27.6 | | | |
+| The full job, 6,000M x 900M rows, on workers of 3 GiB | 124.2, 120.7 | 116.7, 123.7 | 1.02 | Under 1 |
+
+**The ratios miss their goals.** The faults add 2.3 s, within the goal of 3, but every clean run needed a leftover round too.
+
+In the full job Lockstep replaced 0 and 1 workers, and b816a44 65 and 69. Ours took 0.89 and 1.15 times its bytes over the median machine's plain TCP, where the goal is 1.25.
+That flatters us, since the bytes include work that was done twice.
+
+We projected 10 s for 1,000 functions if they were as fast as the slice's 16, and 19 to 25 s if all of the scale model's growth was ours. [The model](the-model.md) has since put it between those.

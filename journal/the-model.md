@@ -23,3 +23,61 @@ A request's rate and its chance to stall go by who sends it. A worker's are scal
 
 **Keys.** With a small table of samples, Zipf keys repeat more than at full size, which makes lookups and the output too cheap. `gen --share` draws a key of the full job,
 merges neighbouring keys by the factor, and numbers the rare ones by their row. A first version renumbered them in a map for each 6M rows, and so was no function of the row alone.
+
+**CPU.** We meant to hold a worker to a sixteenth of Lambda's CPU. But it uses 1.2 to 1.7 s where a sixteenth of the slice's is 0.6, since its start, its requests and its buffers
+do not shrink. It gets twice its part. Without any limit, `2GiB` and `fast` would hide that the CPU is what holds them back.
+
+## Against real time
+
+Sixteen such workers on four cores, two runs at each factor. A run counts as short of CPU if the cores were 90% busy for over a tenth of it.
+
+| Factor | Seconds | Cores full for |
+|--:|---|---|
+| 1, which is real time | 14.6, 14.3 | Half of the job, so both were marked |
+| 2 | 13.6, 13.4 | None |
+| 8 | 13.7, 13.9 | None; the second was marked, as tests ran beside it |
+
+So factors with CPU to spare agree within 0.5 s, and a run that is marked may be a second too slow. With the cores full throughout, 64 workers took 16.5 s for 14.6.
+
+## 46f0165c
+
+One run of each side, on the same tables and on four cores of a busy machine. All were verified.
+
+| Side | Factor | Seconds | Rounds, s | Output, MB | Forwarded, MB | Requests a worker (refused) | Cores full for |
+|---|--:|--:|---|--:|--:|---|--:|
+| `flat` | 6 | 14.6 | 12.0 | 343 | 99 | 34 (1) | 6% |
+| `burst` | 10 | 11.2 | 7.4, 0.9 | 343 | 99 | 51 (10) | 15% |
+| `faults` | 6 | 17.2 | 12.9, 1.4 | 343 | 100 | 43 (1) | 7% |
+| `2GiB` | 6 | 17.1 | 14.3 | 390 | 97 | 33 (1) | 0 |
+| `fast` | 12 | 9.8 | 5.7, 1.4 | 400 | 199 | 51 (10) | 0 |
+| `1000` | 45 | 22.0 | 18.7 | 348 | 197 | 31 (0) | **82%** |
+
+The planner takes Zstandard for `flat`, which it does not on the slice, whose workers share cores. On `fast` it does not compress what workers exchange.
+
+## On 1,000 workers
+
+The job ended with an exact answer, in one round and with nobody replaced. It needed 61 GB. **Its 22 s are no estimate of the main job,** for two reasons.
+
+- **It was short of CPU.** A worker used 2.2 s for a sixty-fourth of its rows, nearly all of it for calls and links. The run needs about 300 cores in real time, and had the worth of 180.
+- **What goes by the pair does not shrink.** A reply has some hundreds of bytes, so it hardly compresses and its headers count. Scaled up, an uplink carried 875 MB, where it has 613 on 64 workers and should have about 660.
+  That alone adds about 3 s.
+
+The two ends did not grow: the round opened 2 s after the first event, and publishing took 0.7 s. All links of the grid were up 1.5 to 3.2 s into the round.
+
+Two things are not slowed with the clock. Go's scheduler monitor polled in real time, and took a third of the CPU at a factor of 70; the overlay slows it too.
+The kernel repeats a SYN after one real second, which nothing short of BPF can change. So punching loses less to a dropped SYN than it would, and sends more of them.
+
+## Short lives at 46f0165c
+
+[The manual](../docs/benchmarks.md#short-lives) describes both jobs. They ran in real time, beside each other and beside runs of the model, on four cores.
+
+| `lifetimes` | Life, s | Seconds | Rounds | Workers replaced |
+|---|--:|--:|--:|--:|
+| `clean` | | 172 | 1 | 0 |
+| `2` | 85 | 187 | 6 | 24 |
+| `5` | 34 | 248 | 13 | 88 |
+| `10` | 17 | 340 | 25 | 200 |
+
+We had sized the clean run for 100 s, which is what its uplink needs. It took 172 s in each of three runs: as long as its downloads and its uploads one after the other. So the lives are parts of the same version's clean run, and not fixed.
+
+`lives:clean` took 193 s and read 2.1 GB. `lives:all` took 707 s in 14 rounds, redid two, and read 10.0 GB. Both took the shuffle plan, and shared their four cores, which the planner allows for.
