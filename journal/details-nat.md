@@ -73,9 +73,9 @@ and from 100 unless links are known to be the limit.
 A corner is avoided if the coordinator says that it is absent, or if it is slow: it takes 0.4 s longer to answer a ping than three times what most corners do. Most are all but three, or all but an eighth, and at least half.
 Only calls cause such pings: at most four a second for a corner, and one in 1.5 s at 1,000 ranks. What it was given is then reported lost, and sent again by the other corner. A pair that has neither takes three hops.
 
-`--topology hybrid` starts on the grid, and meanwhile punches shortcuts: direct links to other ranks, up to about 850 for each worker, which leaves 64 descriptors for the store.
+`--topology hybrid` starts on the grid, and then punches shortcuts: direct links to other ranks, up to about 850 for each worker, which leaves 64 descriptors for the store.
 Calls take a shortcut once it is there, so a join's bytes cross one link and not two. Collectives stay on the grid. A pair whose shortcut breaks, or would need ports to be guessed, does without.
-`auto` never chooses it, since 1,000 workers that shared 64 machines were [several times slower with it](merged-requests.md#on-1000-workers).
+`auto` chooses it [where each worker has a machine](one-hop.md).
 
 A forwarder grants credit for what it holds: between 256 kB and 4 MB for each link and number of hops, and one frame beyond that.
 

@@ -89,7 +89,7 @@ The reports of the first set were lost: we gave the machines back before we had 
 
 - **Merging lost where it was meant to win.** It saved 5% of the CPU, and cost 3 s. We suppose that is because a bundle is stored and forwarded whole, four times, and waits for the slowest of 32 ranks twice.
   *Capped* on one machine had hinted at that. Only replies of up to 512 bytes are now merged, as in *tiny*, where it won. The scale model's have 1 to 2 kB.
-- **Shortcuts collapse** when 16 workers share a machine. We did not find out why: the cores were half idle. They stay off.
+- **Shortcuts collapse** when 16 workers share a machine. We did not find out why: the cores were half idle. They stayed off until [the model showed a cause](one-hop.md).
 - **The faults now cost one leftover round, not two.** The rounds took 4.1 s longer. The other 3.4 s were before and after them, at the test store's pace.
 - **Of the clean 25 s,** 5.8 pass before the round, while the store's leader is the busiest process on the coordinator's machine. The median rank has written at 13.9 s and the last at 17.1. Publishing and tidying take 1.9.
 

@@ -73,7 +73,7 @@ it has no fallback and is never repaired. Only calls take it: a stream drops a f
 | Hybrid | 6.3, 7.1, 6.0 | 7 to 8% |
 | Full mesh | 5.1, 7.5, 6.2 | 0 |
 
-The store was a directory, so the links carried only the exchange, which flatters both. **It is not the default.** At this size `auto` already takes the full mesh. On 1,000 ranks a worker
+The store was a directory, so the links carried only the exchange, which flatters both. **It was not the default** until [one-hop](one-hop.md). At this size `auto` already takes the full mesh. On 1,000 ranks a worker
 has some 800 more handshakes, and nothing is [merged](merged-requests.md), so it must gain more on its link than it loses on its cores. Only many machines can show that.
 
 Where cores are short it loses. With 2M rows on 256 workers, at a load of 400, both of its runs were stopped after 30 s, and one of the grid's two. One had sent 18 requests and replies a pair

@@ -29,7 +29,7 @@ var shrunk = []string{
 }
 
 // These go by the number of workers: the model has its share of a prefix's requests, and the topology of 1,000.
-var shared = []string{"[pP]refix(Reads|Writes)", "gridFrom|gridAlwaysFrom", "?MachineRate"}
+var shared = []string{"[pP]refix(Reads|Writes)", "gridFrom|gridAlwaysFrom", "?shortcutsUpTo", "?MachineRate"}
 
 const mainWorkers = 1000
 

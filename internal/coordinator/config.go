@@ -119,14 +119,16 @@ func (c Config) WithDefaults() Config {
 	c.RoundTimeout = cmp.Or(c.RoundTimeout, 20*time.Minute)
 	c.Recovery = cmp.Or(c.Recovery, machine.Confined)
 	c.Exchange = cmp.Or(c.Exchange, control.Direct)
-	switch {
+	switch viaStore := c.Exchange == control.ViaStore; {
 	case c.RequireDirect:
 		c.Topology = control.FullMesh
 	case c.Topology == control.FullMesh || c.Topology.HasGrid():
-	case c.PreferGrid(c.Ranks, c.Exchange == control.ViaStore):
-		c.Topology = control.Grid
-	default:
+	case !c.PreferGrid(c.Ranks, viaStore):
 		c.Topology = control.FullMesh
+	case c.PreferShortcuts(c.Ranks, viaStore):
+		c.Topology = control.Hybrid
+	default:
+		c.Topology = control.Grid
 	}
 	return c
 }

@@ -1,0 +1,49 @@
+# Shortcuts wait for the grid, and are the default on Lambda
+
+**Problem.** On the grid, a sixth of a worker's uplink carries other workers' bytes. [Shortcuts](topology.md#shortcuts) avoid that, but on 1,000 workers
+[a join of 25 s had not ended after 70](merged-requests.md#on-1000-workers), with the cores half idle. Nobody knew why.
+
+## A cause
+
+The first partition was built after 39 s in that run. A full mesh on the same machines [took 34 s to punch](full-size-again.md), and had its partitions after 38 to 46 s. So the hybrid behaved as a full mesh, although nothing should wait for a shortcut.
+
+We ran 46f0165c on [the model](the-model.md) with 1,000 workers. Both runs were short of CPU, to about the same degree. We stopped the second to spare the machine.
+
+| Seconds into the round | Grid | Hybrid |
+|---|---|---|
+| Ranks that had all links of the grid | The first at 1.5, all 975 at 3.2 | **None at 4.0** |
+| A worker's connections, at about 3.6 | 64 | 563 |
+
+Shortcuts were dialled once the grid was complete, *or had made no progress for 250 ms*. Among 1,000 ranks, the first link takes longer than that. So a worker dialled all 900 peers together,
+and its neighbours' handshakes took their turn in one queue with 32 places. Every rank needs every other's rows, so the job waited for the last of all handshakes.
+
+**Fix.** A worker dials no shortcut until it has had a route to every neighbour. A neighbour that is missing holds up the first round anyway. Putting neighbours first in the queue
+would be a second rule, and would still let the shortcuts' packets crowd the link. Test: `TestShortcutsWaitUntilTheGridIsComplete`.
+
+**The fix has not run on 1,000 workers,** in the model or on machines. So this is a cause, and may not be the only one.
+
+| Other guesses | What we saw |
+|---|---|
+| Many connections overflow a link's queue, and shortcuts are then closed as dead | Not on 64 workers, whose queue has as much room for each connection as at full size. They resent 1.6% of their segments, against 0.4% on the grid, and lost hardly a link |
+| The test machines [passed 25,000 packets a second](full-size.md#packets-not-bytes), for 16 workers | On 64 workers both topologies send about 4,800 packets each. On 1,000 the grid's sent 8,400, and we estimate twice that with shortcuts. That would slow those machines, but not by 30 s |
+
+## What they gain
+
+The model's `flat`, with the fix, in turns on the same tables and verified. All four runs were marked as short of CPU, the hybrid's more.
+
+| | Seconds | A worker's uplink, MB | Forwarded to it, MB |
+|---|---|---|---|
+| Grid | 14.6, 14.6 | 613, 612 | 97, 98 |
+| Hybrid | 13.5, 13.3 | 515, 546 | 12, 9 |
+
+Before the fix only 2 MB were forwarded, since shortcuts came sooner. With the cores full throughout, the hybrid took 16.9 s and the grid 16.5. The burst and the faults were not timed.
+
+The model at 1,000 cannot time shortcuts. Handshakes do not shrink, so there they are about a fifth of all that a worker sends.
+
+**The rule.** `auto` adds shortcuts to the grid where each worker has a machine and a whole core, which is on Lambda from 1,769 MiB. Lab hosts and one machine keep the grid, since they are short of packets or of cores.
+From 1,500 ranks it keeps the grid too: the descriptors then reach about half of the others. Both limits are by calculation.
+
+## Merged requests
+
+They are used for replies of up to 512 bytes, and only on the plain grid. The main job's have tens of kilobytes on 1,000 workers and a few on 4,000, so they neither help nor hinder it, and we did not time them in the model.
+They stay for what [they were measured to gain](merged-requests.md#what-each-gained): a third of the time and 40% of the CPU of a tiny join on 500 workers that share cores.
