@@ -15,7 +15,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-query-turns-variants-and-geometries-into-their-bytes](a-query-turns-variants-and-geometries-into-their-bytes.md): After `UNION ALL`, `CASE` or `DISTINCT`, a variant was a plain struct and a geometry a `BLOB`.
 - [a-rank-that-has-rested-is-never-late](a-rank-that-has-rested-is-never-late.md): A rank that had waited for the others' keys could no longer find itself late, and held its round up for 65 s.
 - [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
+- [a-request-count-went-by-the-load](a-request-count-went-by-the-load.md): `TestAJobKeepsToItsRequestsAndBytes` counted the second look that follows a hedged completion.
 - [a-second-of-throttling-ends-a-join-on-lambda](a-second-of-throttling-ends-a-join-on-lambda.md): A join with `--workers auto` failed at once if Lambda answered one question about the function with 429 or 500.
+- [a-small-input-was-downloaded-twice](a-small-input-was-downloaded-twice.md): A read of under 1 MiB never waited for the download that had begun during the plan.
 - [a-starved-worker-is-never-throttled](a-starved-worker-is-never-throttled.md): `TestAThrottledWorkerIsSlowAndCanStillBeFrozenFromOutside` waited for a pause that a starved worker never gets, and its own signal could be merged with the lab's.
 - [abandoners-grow-with-ranks-squared](abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
 - [abandonment-hides-a-step-that-is-not-deterministic](abandonment-hides-a-step-that-is-not-deterministic.md): A rank that abandoned its sends hid that a step was not deterministic.
