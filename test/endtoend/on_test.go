@@ -128,7 +128,7 @@ func TestAKeyThatCannotBeComputedOrCheckedSaysWhy(t *testing.T) {
 		status   int
 		phrase   string
 	}{
-		{"join", "md5(chrom)", 2, "md5"},
+		{"join", "no_such_function(chrom)", 2, "no_such_function"},
 		{"join", "locus.nothing", 2, "nothing"},
 		{"join", "lower(chrom,pos", 2, "column 16"},
 		{"join", "pos,chrom='1'", 2, "must read a column"},

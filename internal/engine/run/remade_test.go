@@ -152,7 +152,7 @@ func TestAMorselThatIsMadeAgainWithOtherMemoryCoresAndBatchesIsTheSame(t *testin
 			wanted = append(wanted, field.Name)
 		}
 		for _, kind := range wanted {
-			if _, ok := seen.Load(kind); !ok && !slices.Contains([]string{"Merge", "Sort", "Sample"}, kind) { // Those never come before a set.
+			if _, ok := seen.Load(kind); !ok && !slices.Contains([]string{"Merge", "Sort", "Values", "Sample"}, kind) { // Those never come before a set.
 				t.Errorf("no query has a Filling with %s", kind)
 			}
 		}
@@ -165,6 +165,7 @@ func TestAMorselThatIsMadeAgainWithOtherMemoryCoresAndBatchesIsTheSame(t *testin
 		"a large limit with ties":   "SELECT t.id, t.a FROM t JOIN few ON t.g % 100 = few.id % 100 AND few.id * (" + all + ") < 9000 ORDER BY t.g % 3 LIMIT 18000",
 		"a sort with ties":          "SELECT * FROM t ORDER BY k",
 		"a heavy key":               "SELECT t.*, u.a FROM t FULL JOIN u ON t.k = u.id",
+		"constant rows":             "SELECT t.id, t.a, v.n FROM t FULL JOIN (VALUES (1, 10), (2, 20), (3, 30)) v(g, n) ON t.g = v.g",
 		"distinct keys":             "SELECT * FROM t WHERE k IN (SELECT k FROM u)",
 		"rows without a key":        "SELECT * FROM (SELECT id, k + 1 AS k, a FROM t WHERE " + all + " > 200) x FULL JOIN u ON x.k = u.id",
 		"a condition before a join": "SELECT * FROM (SELECT t.k, t.a, few.b FROM t LEFT JOIN few ON t.g % 50 = few.g % 50 AND few.id BETWEEN t.g AND t.g + 40) x FULL JOIN u ON x.k = u.id",
