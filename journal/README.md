@@ -110,6 +110,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [operators](operators.md): wants go to the source and batches to the sink, which unfused the matcher with the same CPU time and the same bytes.
 - [milestones](milestones.md): a replacement loads what its predecessor saved in the same round, and why ten deaths among 1,000 took so long.
 - [planner-and-executor](planner-and-executor.md): two packages and one cost function, and what was tried for a shorter start.
+- [coordinator-apart-from-its-io](coordinator-apart-from-its-io.md): why the protocol has a package and a configuration of its own.
 - [deletions](deletions.md): the mechanisms that the redesign replaced, and what going without each costs; a later search for dead and repeated code, which found 100 lines.
 - [filters](filters.md): literals are brought to the stored values, so a filter cannot fail on a row, and a rejected row is one with no key.
 - [trusted-statistics](trusted-statistics.md): a list of what each writer gets right, in place of a list of its mistakes, since every Polars before 2.1 has some.
@@ -196,7 +197,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 
 ## Measuring
 
-- [test-time](test-time.md): why tests stalled under the race detector, and how they are run now.
+- [test-time](test-time.md): why tests stalled under the race detector, and how all of CI shares one budget of cores.
 - [full-size-again](full-size-again.md): what the second version met on 64 machines, and what is left between it and a minute.
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
 - [exchange-through-the-store](exchange-through-the-store.md): the rival, made fair, ties on 16 workers.

@@ -46,3 +46,42 @@ Our first guess was a tunnel's lost hello, since its leader ignores invitations 
 
 At a load of about 500, 26 fault runs failed. 19 Go programs had begun no job after their 180 s, and were presumably still compiling from an empty cache. Two Python programs also ran out of that time, and two jobs outlasted workers that live for 9 s.
 In two the slow rank was not overtaken in full, and in one a healthy rank left its work. None reported a wrong answer as a success. We ran them once more, unchanged, at a load below 80 and with a warm cache, and all passed in 190 s.
+
+## One budget of cores
+
+**Problem.** CI refused two of four submissions for tests that pass alone. Eight limits each sized themselves to the whole machine: `make -j`, `xargs -P`, `pytest -n`, `go test`'s packages, and four semaphores inside tests.
+Together they ran several times as much as there were cores, so a test on a real clock could be starved. A failure also left out the later stages, and its message was hard to find.
+
+**Design.** [test/ci](../test/ci/main.go) replaces the order above. It takes the cores of its own affinity, and pins each test process to some that no other has. A package of many long tests has a process for each test, and Python one for each file.
+The tests that run several jobs in one process share out that process's cores with the same [budget](../test/cores/cores.go). They count cores, and do not pin their jobs.
+
+We considered a lock file for each core, which every test would take for itself. That needs a call in hundreds of tests and a twin in Python, and leaves compilers and linters outside the budget. We did not build it.
+
+**Figures.** Both runs had all 32 cores, beside eight other users' builds and benchmarks, at a load of 50 to 1,200. Go's cache had the libraries. No run on a quiet machine is recorded here.
+"Held" is a job's time multiplied by its cores. The suites overlap, so their times do not add up.
+
+| Suite | First run: from, to, s | Held | CPU-s | Second run: from, to, s | Held | CPU-s |
+|---|---|--:|--:|---|--:|--:|
+| Builds | 0-84 | 1,640 | 446 | 0-52 | 1,544 | 442 |
+| Linters | 0-598 | 1,294 | 732 | 357-456 | 878 | 447 |
+| Fixed fault runs | 155-563 | 13,056 | 2,797 | 54-357 | 9,696 | 2,626 |
+| Python | 563-1,735 | 8,108 | 4,651 | 357-937 | 5,330 | 2,441 |
+| Simulator | 654-768 | 1,104 | 418 | 490-577 | 790 | 405 |
+| Programs under faults | 880-1,094 | 2,736 | 557 | 767-977 | 2,520 | 361 |
+| End to end | 999-1,406 | 5,616 | 1,411 | 835-1,134 | 3,538 | 1,384 |
+| The engine's joins | 1,221-1,448 | 5,160 | 1,427 | 496-1,226 | 3,864 | 1,352 |
+| The public API | 1,423-1,483 | 912 | 155 | 1,114-1,183 | 864 | 155 |
+| **All** | **1,735** | 50,124 | 15,989 | **1,226** | 37,406 | 12,994 |
+
+No test of either run failed for its timing. In the first, seven packages did not build, because Go's cache was trimmed meanwhile. In the second, four tests failed for changes of that hour.
+
+**What changed between the runs.**
+
+- `uv` installs no bytecode, and this environment has `PYTHONDONTWRITEBYTECODE`. So every Python worker compiled pyarrow and pandas anew: 1.7 s to import them, against 0.5 s. Python's tests took half the CPU with `--compile-bytecode`.
+- The end-to-end tests used a quarter of their four cores, and got two.
+- The tests had waited 70 s for Go's linter, which became an ordinary job.
+- Long jobs start first. In the first run, one file of Python's tests began late and took 1,125 s.
+
+The other users' load differed too, so only the first has a gain of its own. From the start, the command and the S3 server were built once for all tests.
+
+**Cost.** Cores that a waiting test holds are idle: jobs used a third of what they held. The fixed fault runs are the largest part of that, and we left them so, since a starved worker is a fault that they do not allow for.
