@@ -31,6 +31,10 @@ func WithRecheck(ctx context.Context, r Recheck) context.Context {
 	return backend.WithRecheck(ctx, r)
 }
 
+// BeforeListing returns a context for a caller that will compare the sizes of what it publishes with a listing, and that
+// knows that no other Store has been asked to publish the same. On Amazon's S3 that spares Publish a look at each object.
+func BeforeListing(ctx context.Context) context.Context { return backend.BeforeListing(ctx) }
+
 // WithReader returns a context whose rechecks leave the reading of large objects to read, which should
 // have another process call ReadBack. If that finds nothing out, the caller reads the object after all.
 func WithReader(ctx context.Context, read func(context.Context, Staged) Finding) context.Context {

@@ -146,7 +146,12 @@ func encode(w io.Writer, value any) error {
 // publishFiles returns the inventory, if it has taken one that must stay for success.
 func (o *Owner) publishFiles(ctx context.Context, log *joblog.History, success func() (store.Staged, error)) (*inventory, error) {
 	files := log.Files()
-	publish := func() error { return o.tryEach(ctx, files, o.Store.Publish) }
+	publishing := ctx
+	// checkExact lists them. But an earlier coordinator may have published some, and an earlier output is removed before that listing.
+	if log.Epoch == 1 && !o.Overwrite {
+		publishing = store.BeforeListing(ctx)
+	}
+	publish := func() error { return o.tryEach(publishing, files, o.Store.Publish) }
 	var uploads []store.Staged
 	for _, f := range files {
 		uploads = append(uploads, f.Staged)

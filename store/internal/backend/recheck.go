@@ -35,6 +35,7 @@ const (
 type (
 	recheckKey struct{}
 	readerKey  struct{}
+	listingKey struct{}
 )
 
 // WithRecheck implements store.WithRecheck, which documents it.
@@ -47,6 +48,14 @@ func Rechecks(ctx context.Context, checksItsDisks bool) bool {
 	r, _ := ctx.Value(recheckKey{}).(Recheck)
 	return r == RecheckAlways || r != RecheckNever && !checksItsDisks
 }
+
+// BeforeListing implements store.BeforeListing, which documents it.
+func BeforeListing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, listingKey{}, true)
+}
+
+// IsBeforeListing reports whether ctx comes from BeforeListing.
+func IsBeforeListing(ctx context.Context) bool { return ctx.Value(listingKey{}) != nil }
 
 // A Finding is what reading an object back has shown. It is empty if the reading has failed.
 type Finding string

@@ -50,6 +50,7 @@ type Bucket struct {
 	beginnings      request.Pending // uploads that are being begun or given up, by key
 
 	isAmazons   bool                // which checks its disks, so that what is published needs no recheck
+	published   sync.Map            // has the ids of the uploads that Publish was given before a listing
 	readingBack *semaphore.Weighted // of bytes
 	scratchMu   sync.Mutex
 	scratch     *scratch // while any recheck uses it

@@ -23,6 +23,9 @@ import (
 // doing it, and some stores answer "done" to any upload that is being completed
 // or whose key exists. So complete looks at the object.
 //
+// Amazon's "done" to the only try ever made shows that the key was free and holds these parts. To a
+// repeated try it shows neither, since the object may have been replaced since the first.
+//
 // A job makes an upload again, under another name, if it is gone or damaged. So complete
 // says that only of one that the store has refused, and never of one that may still land.
 func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *string) error {
@@ -34,6 +37,9 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 	waited, hasBegunAgain := time.Duration(0), false
 	for pause := request.FirstPause; ; waited, pause = waited+pause, min(2*pause, 2*completingPause) {
 		refusal := m.askToComplete(ctx, size, ifNoneMatch)
+		if refusal == nil && m.trustsFirstTry && m.completions.Load() == 1 {
+			return nil
+		}
 		isRepeated, isDue := pause > completingPause, waited > stuckCompletion && !hasBegunAgain
 		if refusal == nil && isDue || errors.Is(refusal, contract.ErrNotFound) && isRepeated {
 			switch busy, err := m.findBusy(ctx); {
@@ -101,6 +107,7 @@ func (m *multipart) askToComplete(ctx context.Context, size int64, ifNoneMatch *
 		k = b.client.SettlingAlone
 	}
 	c := request.WithoutValue(k, func(ctx context.Context, _ *request.Watch) error {
+		m.completions.Add(1)
 		_, err := b.api.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, IfNoneMatch: ifNoneMatch,
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}, MpuObjectSize: &size,

@@ -1,6 +1,7 @@
 package s3store
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -108,4 +109,53 @@ func TestACompletionOnLocalStackIsNotHedged(t *testing.T) {
 			t.Errorf("it was completed %d times: %v", completions.Load(), err)
 		}
 	})
+}
+
+// The key holds somebody else's object of the same size, which only a look at it can tell.
+func TestOnlyAmazonsAnswerToTheFirstCompletionIsTakenWithoutALook(t *testing.T) {
+	for name, c := range map[string]struct {
+		endpoint              *string
+		recheck               backend.Recheck
+		firstTakes            time.Duration
+		firstFails, noListing bool
+		again, isSpared       bool
+	}{
+		"the first try":     {isSpared: true},
+		"another store":     {endpoint: new("http://store"), recheck: backend.RecheckNever},
+		"with a recheck":    {recheck: backend.RecheckAlways},
+		"without a listing": {noListing: true},
+		"a hedge":           {firstTakes: 20 * time.Second},
+		"a lost answer":     {firstFails: true},
+		"a second call":     {again: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var tries atomic.Int64
+			answer := func(r *http.Request) (*http.Response, error) {
+				switch {
+				case r.Method == http.MethodHead:
+					return replyOf(200, "", "ETag", "v", "Content-Length", "1", "X-Amz-Meta-"+markName, "another")
+				case tries.Add(1) > 1:
+				case c.firstFails:
+					return errorOf(http.StatusGatewayTimeout, "GatewayTimeout")
+				default:
+					_ = request.Sleep(r.Context(), c.firstTakes)
+				}
+				return completed()
+			}
+			api := s3.New(s3.Options{Region: "us-east-1", BaseEndpoint: c.endpoint, RetryMaxAttempts: 1, HTTPClient: doFunc(answer)})
+			b, ctx := newBucket(request.NewClient(contract.Limits{}), api, "test", ""), backend.WithRecheck(t.Context(), c.recheck)
+			if !c.noListing {
+				ctx = backend.BeforeListing(ctx)
+			}
+			staged := contract.Staged{Key: "k", Size: 1, Hash: "h", Handle: "id mark etag sum"}
+			err := b.Publish(ctx, staged)
+			if c.again {
+				err = b.Publish(ctx, staged)
+			}
+			if c.isSpared && err != nil || !c.isSpared && !errors.Is(err, contract.ErrExists) {
+				t.Errorf("%s: %v", name, err)
+			}
+			time.Sleep(time.Minute) // for the losers
+		})
+	}
 }

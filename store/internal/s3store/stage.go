@@ -37,6 +37,9 @@ type multipart struct {
 	flaws
 	// hasLatePart is whether the store got a whole part and neither took nor throttled it, so that it may still store that copy.
 	hasLatePart atomic.Bool
+	// completions counts the tries at completing it. trustsFirstTry says that nobody has made one before, and that a listing will follow.
+	completions    atomic.Int32
+	trustsFirstTry bool
 
 	mu    sync.Mutex
 	parts []types.CompletedPart
@@ -209,6 +212,10 @@ func (b *Bucket) publish(ctx context.Context, s contract.Staged) (err error) {
 		return err
 	}
 	if !backend.Rechecks(ctx, b.isAmazons) {
+		if b.isAmazons && backend.IsBeforeListing(ctx) {
+			_, isRepeat := b.published.LoadOrStore(m.id, true)
+			m.trustsFirstTry = !isRepeat
+		}
 		return m.complete(ctx, s.Size, new("*"))
 	}
 	var copies *scratch
