@@ -94,6 +94,17 @@ const (
 	PrefixWrites = 3500
 )
 
+// PartInterval is how often each of so many ranks can send a part of its output. It leaves a third of a rank's share of the
+// prefix's writes for its other objects. A small job is paced like one of 1,000, since it may share the prefix with others.
+// Without a known link it is zero, since the store may be a disk.
+func (l Limits) PartInterval(ranks int) time.Duration {
+	const least, forParts = 400 * time.Millisecond, 0.7
+	if l.LinkRate == 0 {
+		return 0
+	}
+	return max(least, time.Duration(float64(ranks)/(forParts*PrefixWrites)*float64(time.Second)))
+}
+
 // TwoLevelsFrom is the number of ranks from which an exchange through the store goes along the rows of a grid and then down its columns.
 const TwoLevelsFrom = 144
 

@@ -24,8 +24,6 @@ type Sizes struct {
 	Weighs bool `json:",omitempty"`
 	// Distinct is about how many keys a morsel looks up.
 	Distinct int
-	// Urgent is the bytes of its keys and answers, if they go before the next morsel's download because the uplink waits for its output.
-	Urgent int64 `json:",omitempty"`
 
 	// Prefetch is the bytes of input that may be held as they are stored.
 	Prefetch int64

@@ -279,7 +279,7 @@ func (p *step) inWaves(w work) work {
 	table, share := &p.tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Sides[skew.Probe].Rows, 1))
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
 	if p.wantsSmallWaves() {
-		w.waves = max(w.waves, int(min(math.Round(w.rows[skew.Probe]*p.tables[skew.Probe].Stored/largestWave), groups, roundInput/largestWave)))
+		w.waves = max(w.waves, int(min(math.Round(min(w.rows[skew.Probe]*p.tables[skew.Probe].Stored, roundInput)/p.waveBytes(w)), groups)))
 		// A rank shows no progress until its first wave has come, and would be taken for late. So many files take two seconds.
 		const waveFiles = 800
 		w.waves = max(w.waves, int(files/waveFiles))

@@ -21,9 +21,6 @@ func (p *step) compresses() bool {
 // more of them share a partner, and the fewer are in the processor's cache.
 const regroupRows = 1 << 19
 
-// A rank that writes less than this part of what it reads waits for its downlink, which must then never be idle.
-const mostlyWritten = 0.9
-
 // sizes goes by the memory, and by the bytes of rows that a rank will read or write.
 // Touching fresh memory costs about as much as joining rows of the same size,
 // so a small share gets small buffers however much memory there is.
@@ -73,9 +70,6 @@ func (p *step) sizes(w work) plan.Sizes {
 		z.Directories = min(z.Directories+z.Lookup, plan.MostDirectories)
 	default:
 		z.Combiner = z.Lookup
-	}
-	if w.plan == PlanLookup && w.waves > 1 && p.slowLink() && written >= mostlyWritten*w.rows[skew.Probe]*p.tables[skew.Probe].Stored {
-		z.Urgent = int64(p.probeBytesSent(w)) / int64(w.waves)
 	}
 	if p.LargeWaves {
 		z.Wave = p.firstLookupRoom()

@@ -504,11 +504,17 @@ func TestAShareIsFetchedOnceAndInFewRequests(t *testing.T) {
 		for _, m := range slices.Concat(share.Morsels...) {
 			pieces = append(pieces, m.Pieces...)
 		}
+		// A scan.Fetcher gets neighbours in a file with one request, of up to 64 MiB.
+		requests, run := 0, plan.Piece{}
 		for _, p := range pieces {
-			bytes += p.Bytes
+			if bytes += p.Bytes; p.URL == run.URL && p.Offset == run.Offset+run.Bytes && run.Bytes+p.Bytes <= 64*plan.MiB {
+				run.Bytes += p.Bytes
+			} else {
+				requests, run = requests+1, p
+			}
 		}
-		if wanted := 50 * scan.Rows(pieces); len(pieces) > 12 || bytes < wanted || bytes > wanted*11/10 {
-			t.Fatalf("%d requests fetch %d bytes for %d", len(pieces), bytes, wanted)
+		if wanted := 50 * scan.Rows(pieces); requests > 8 || bytes < wanted || bytes > wanted*11/10 {
+			t.Fatalf("%d requests fetch %d bytes for %d", requests, bytes, wanted)
 		}
 	}
 }

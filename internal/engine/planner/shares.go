@@ -70,26 +70,40 @@ func (p *step) wantsSmallWaves() bool {
 	return p.tables[skew.Probe].prefetches() && !p.viaStore() && len(p.Progress.Away) == 0
 }
 
+// waveBytes returns the stored bytes that a wave should have.
+//
+// If a rank's time is that of sending its output at the link's steady rate, large waves leave the uplink idle between them.
+// But each wave's output is a part, of which a rank may send only so many. So a wave should give what the link carries until
+// the next part is due. Within a burst or on a fast link that is more than the largest wave gives.
+func (p *step) waveBytes(w work) float64 {
+	const mostlyWritten = 0.9 // A rank that writes less of what it reads waits for its downlink.
+	read := w.rows[skew.Probe] * p.tables[skew.Probe].Stored
+	written, _ := p.written(w)
+	if !p.slowLink() || written < mostlyWritten*read || written <= 2*float64(p.saved.LinkBurst) {
+		return largestWave
+	}
+	part := float64(p.saved.LinkRate) * p.saved.PartInterval(p.ranks()).Seconds()
+	return min(max(part*read/written, smallestWave), largestWave)
+}
+
 // waves cuts a rank's slice of the probe table into so many. The uplink waits for the first,
-// and everything else for the upload of the last, so those are cut again if they are large.
-// The halves of a file share a request.
+// and everything else for the upload of the last, so those are halved if they are large.
 func (p *step) waves(slice split.Span, w work) []split.Span {
-	const leastGroups, connectionRate = 4, 80e6
+	const leastGroups = 2
 	rows, t := p.Sides[skew.Probe].Offsets(), p.tables[skew.Probe]
 	waves, groups := rows.Divide(slice, w.waves, schedule.NearestEdge), w.waveRows()/float64(max(t.Rows, 1))*float64(len(t.Catalog.Groups))
-	if !p.wantsSmallWaves() || w.waveRows()*t.Stored < largestWave/2 || groups < leastGroups {
+	if !p.wantsSmallWaves() || w.waveRows()*t.Stored < p.waveBytes(w)/2 || groups < leastGroups {
 		return waves
 	}
 	waves = append(rows.Divide(waves[0], 2, schedule.NearestEdge), waves[1:]...)
-	if s := p.saved; s.LinkRate > 0 && s.LinkRate <= connectionRate && s.LinkBurst == 0 { // Two parts are then sent no sooner than one.
-		return waves
-	}
 	return append(waves[:w.waves], rows.Divide(waves[w.waves], 2, schedule.NearestEdge)...)
 }
 
 const (
 	// largestWave of stored bytes is fetched in under a second. A rank's cores wait for its first wave, and its link for the last, whichever is the limit.
 	largestWave = 64 * plan.MiB
+	// smallestWave holds however slow the link is, since each wave asks for its keys again and sends every rank a request.
+	smallestWave = 24 * plan.MiB
 	// largestFetch keeps the wait for a rank's first rows short.
 	largestFetch = 128 * plan.MiB
 	// A row group that a rank shares is fetched whole if that wastes at most wasteShare of the

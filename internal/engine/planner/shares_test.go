@@ -26,3 +26,28 @@ func TestTheMainJobHasSmallWavesOnAnyLinkAndASmallerFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestWavesAreSmallOnlyWhereTheUplinkIsTheLimitAndRequestsAreNot(t *testing.T) {
+	const mbit = 1e6 / 8
+	for name, c := range map[string]struct {
+		ranks       int
+		on          lockstep.Limits
+		matching    float64
+		least, most float64 // MB
+	}{
+		"a flat link":    {1000, lockstep.Limits{LinkRate: 625 * mbit}, 0.9, 22, 32},
+		"a slower link":  {16, lockstep.Limits{LinkRate: 60 * mbit}, 0.9, 22, 32},
+		"the burst":      {1000, lockstep.Limits{LinkRate: 625 * mbit, LinkBurst: 300 * plan.MiB}, 0.9, 40, 100},
+		"a fast link":    {1000, lockstep.Limits{LinkRate: 3000 * mbit}, 0.9, 40, 100},
+		"many ranks":     {4000, lockstep.Limits{LinkRate: 625 * mbit}, 0.9, 40, 100},
+		"a small output": {1000, lockstep.Limits{LinkRate: 625 * mbit}, 0.1, 40, 100},
+	} {
+		c.on.Memory = 8 * plan.GiB
+		p := mainJob(t, c.ranks, c.on)
+		p.Estimates.Output = c.matching * float64(p.Sides[skew.Probe].Rows)
+		p.choose()
+		if w := p.inWaves(p.rest(joining)); w.waveRows()*p.tables[skew.Probe].Stored < c.least*1e6 || w.waveRows()*p.tables[skew.Probe].Stored > c.most*1e6 {
+			t.Errorf("%s: %d waves of %.0f rows", name, w.waves, w.waveRows())
+		}
+	}
+}

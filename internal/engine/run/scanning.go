@@ -44,10 +44,6 @@ func (s *ownWork) prepareRows(ctx context.Context) func() error {
 		return func() error { return s.load(ctx) }
 	}
 	source := &scan.Source{Table: s.stages[s.Work[at].Stage].table, Limits: s.limits(s.stages[s.Work[at].Stage], &s.Sizes, false)}
-	if s.round.GridColumns() > 0 && !s.ThroughStore { // Without corners the exchange is too short to be worth an idle moment. See journal/the-tail-of-a-thousand.md.
-		const hops, margin = 2, 1.5
-		source.Yield = hops * margin * s.Sizes.Urgent
-	}
 	morsels := s.share.Morsels[at]
 	for _, m := range morsels {
 		source.Add(ctx, &s.fetcher, m)

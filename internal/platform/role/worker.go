@@ -9,7 +9,6 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 	"syscall"
-	"time"
 
 	"lockstep/internal/backlog"
 	"lockstep/internal/build"
@@ -94,16 +93,6 @@ const ratePerStoreConn, slowLinkConns = 400 << 10, 6
 // at once, and those that find the prefix's limit used up should be refused only a few times.
 const firstRequests = 2
 
-// flushInterval leaves a third of a worker's share of the prefix's writes for its other objects. A small job is paced
-// like one of 1,000, since it may share the prefix with others. Without a known link, the store may be a disk.
-func flushInterval(s *control.Settings) time.Duration {
-	const least, forParts = 400 * time.Millisecond, 0.7
-	if s.LinkRate == 0 {
-		return 0
-	}
-	return max(least, time.Duration(float64(s.Ranks)/(forParts*limits.PrefixWrites)*float64(time.Second)))
-}
-
 // prepare fits the process to a job.
 func prepare(s *control.Settings, stores *store.Client) {
 	conns := min(max(int(s.Memory/memoryPerStoreConn), minStoreConns), maxStoreConns)
@@ -114,7 +103,8 @@ func prepare(s *control.Settings, stores *store.Client) {
 		conns = min(conns, descriptors.ForStore(s.Ranks-1))
 	}
 	memory := limits.BudgetOf(s.Memory)
-	stores.SetLimits(store.Limits{Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate, Window: firstRequests, FlushInterval: flushInterval(s)})
+	interval := limits.Limits{LinkRate: s.LinkRate}.PartInterval(s.Ranks)
+	stores.SetLimits(store.Limits{Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate, Window: firstRequests, FlushInterval: interval})
 	if collector.Pace(s.Memory >= roomyMemory); s.Memory < roomyMemory {
 		forgetConstants()
 	}

@@ -54,15 +54,6 @@ type Input struct {
 	// wanted ends when a scan first asks for it.
 	wanted context.Context
 	want   func()
-	// pause may be nil. A morsel's inputs share one.
-	pause *pause
-}
-
-// A pause leaves the link to other traffic before a morsel is fetched: for as long as so many bytes take, or until the morsel is opened.
-type pause struct {
-	bytes int64
-	over  context.Context
-	end   func()
 }
 
 // Inputs returns the inputs for some pieces. Those that have Bytes must be added to a Fetcher.
@@ -152,7 +143,6 @@ func (f *Fetcher) Start() (wait func()) {
 		pool := memory.NewPool(f.Room)
 		for rest := f.inputs; len(rest) > 0; {
 			f.awaitTurn()
-			f.yield(rest[0])
 			run := reserveRun(pool, rest)
 			for _, in := range run {
 				f.due = f.due.Add(time.Duration(float64(in.Bytes) / (leastLinkUse * max(f.rate(), 1)) * float64(time.Second)))
@@ -208,21 +198,6 @@ func (f *Fetcher) awaitTurn() {
 			return
 		}
 	}
-}
-
-// yield waits for an input's pause. A link's burst has room for everybody.
-func (f *Fetcher) yield(in *Input) {
-	if in.pause == nil || f.LinkRate == 0 || f.asked < f.LinkBurst {
-		return
-	}
-	defer in.pause.end()
-	began := time.Now()
-	select {
-	case <-in.pause.over.Done():
-	case <-in.ctx.Done():
-	case <-time.After(time.Duration(float64(in.pause.bytes) / float64(f.LinkRate) * float64(time.Second))):
-	}
-	f.due = f.due.Add(time.Since(began))
 }
 
 // An arrival is an input that is ready, and may be the last of its request.

@@ -56,8 +56,6 @@ type Limits struct {
 type Source struct {
 	Table  *Table
 	Limits Limits
-	// Yield is the bytes of other traffic that each morsel causes. The next is fetched only after their time, unless it is opened first.
-	Yield int64
 
 	added   map[split.Span][]*Input
 	batches op.Spares[columnar.Batch]
@@ -73,13 +71,6 @@ func (s *Source) Add(ctx context.Context, f *Fetcher, m plan.Morsel) {
 	}
 	inputs := s.Table.Inputs(m.Pieces)
 	s.added[m.Span] = inputs
-	if s.Yield > 0 && len(s.added) > 1 {
-		p := &pause{bytes: s.Yield}
-		p.over, p.end = context.WithCancel(context.Background())
-		for _, in := range inputs {
-			in.pause = p
-		}
-	}
 	f.Add(ctx, inputs)
 }
 
@@ -89,9 +80,6 @@ func (s *Source) Open(ctx context.Context, m op.Morsel) (op.Rows, error) {
 	r := &rows{source: s, inputs: inputs}
 	if !added && m.Rows() > 0 {
 		return nil, fmt.Errorf("the rows %d to %d are not a morsel of this scan", m.From, m.To)
-	}
-	if len(r.inputs) > 0 && r.inputs[0].pause != nil {
-		r.inputs[0].pause.end()
 	}
 	context.AfterFunc(ctx, r.release)
 	return r.passing(), nil
