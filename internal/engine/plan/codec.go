@@ -20,11 +20,9 @@ func Written(c parquet.Codec, withSnappy float64) (bytes, moreSeconds float64) {
 	return withSnappy, 0
 }
 
-// The model of time lets a link and the cores work at once, so it takes CPU time for free until the cores are
-// as busy as the link. A real worker is delayed well before that. So Zstandard must take under zstdWorth
-// of Snappy's time, on workers that use only trustedShare of their cores. Compressing
-// can use all of those, up to mostCores.
-const zstdWorth, trustedShare, mostCores = 0.98, 0.67, 6
+// Zstandard's files cost readers more, so it must take under zstdWorth of Snappy's time. Compressing can use all of a worker's
+// own cores, up to mostCores. Of a machine's cores the workers get only machineShare, since a store may run there too.
+const zstdWorth, mostCores, machineShare = 0.98, 6, 0.67
 
 // ChooseCodec returns the codec with which a job's workers should finish sooner, and the reason.
 // work returns what the busiest of them does with a codec.
@@ -33,9 +31,9 @@ func ChooseCodec(job lockstep.Saved, work func(parquet.Codec) []lockstep.Phase) 
 		return parquet.Snappy, "the workers have no memory to spare for zstd"
 	}
 	if cores := job.WorkerCores(job.Ranks); !math.IsInf(cores, 0) {
-		job.BusyCores = trustedShare * min(cores, mostCores)
+		job.BusyCores = min(cores, mostCores)
 	}
-	job.SharedCores = int(math.Ceil(trustedShare * float64(job.SharedCores))) // A store on the same machine takes some of those.
+	job.SharedCores = int(math.Ceil(machineShare * float64(job.SharedCores)))
 	if job.Takes(work(parquet.Zstd)...).Seconds() < zstdWorth*job.Takes(work(parquet.Snappy)...).Seconds() {
 		return parquet.Zstd, "the workers would wait for their links, and have the CPU to write fewer bytes"
 	}
