@@ -83,6 +83,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [lookup](lookup.md): a rank reads its keys first and asks for their partners once, so the large table never moves.
 - [wrong-plan](wrong-plan.md): the lookup that took 20 times a shuffle was a frame that compressed too well.
 - [waves](waves.md): each file is read once in one request, and one wave is written while the next comes in.
+- [small-waves](small-waves.md): a wave gives what the uplink carries until the next part is due, and no download pauses.
 - [answers again](answers-again.md): a wave copies what the one before was answered.
 - [many files](many-files.md): listings side by side, packed footers, one request for a small file, and why the coordinator still reads the footers.
 - [downloads before the plan](downloads-before-the-plan.md): planning is bound by the limit on reads, so a worker fetches one file meanwhile, and no more.

@@ -125,7 +125,7 @@ The rank that holds a bucket is its *owner*. The plans differ in how probe rows 
 A lookup writes a row where it was read, so ranks write unevenly where matches cluster. [Evening that out](even-writing.md) was built and deleted.
 
 A lookup's morsels are its *waves*. One is written while the next is fetched and asked for, so the link is busy both ways. A wave does not ask for the keys that the one before had, if both fit.
-A job has as many waves as its memory needs, one for about 64 MiB that a rank reads from S3, and more while each saves 1.5% of the time. A large first one is halved, and on a fast link the last. The report's `notes.stages` says when each stage last ended:
+A job has as many waves as its memory needs, one for [24 to 64 MiB](small-waves.md) that a rank reads from S3, and more while each saves 1.5% of the time. The first and the last are halved if they are large. The report's `notes.stages` says when each stage last ended:
 
     once       store -> build rows -> their owners                         built
     each wave  store -> rows -> a number for each distinct key             keys read

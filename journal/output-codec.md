@@ -73,6 +73,18 @@ The estimate still takes an input's stored bytes for Snappy's, whatever its code
 
 `--codec snappy` is no longer a default that is spelled out, so it is another job than one without the flag, as it was at 767092a9.
 
+### All of a worker's cores count
+
+Counting only two thirds of the cores suited the library's encoder. [Ours](zstd-from-known-matches.md) takes about a fifth more CPU than Snappy, and the rule still chose Snappy for 2 GiB. So that discount is gone, except for a machine whose cores the workers share.
+
+| The model with shortcuts and [small waves](small-waves.md): one unverified run each, on busy cores | Snappy | Zstandard |
+|---|--:|--:|
+| 2 GiB, flat | 15.9 s, 392 MB | **14.7 s**, 323 MB |
+| 3,000 Mbit/s | 9.5 s, 397 MB | 9.5 s with two leftover rounds, 332 MB |
+
+`auto` now takes Zstandard on both, as it did on the flat link and with the burst. The workers' CPU time was no higher with it. The model gives a worker twice its part of Lambda's CPU, and we did not repeat the slice at 2 GiB.
+Prose costs Zstandard more, so a small worker may lose time on it.
+
 ## Not built: the other bytes of the uplink
 
 Keys travel as 8 bytes of hash. Sorted and delta-coded, n of them would each save about log2(n) - 2 bits, which we calculate at 3 MB of a worker's 515 on 16 ranks, and 2 on 1,000, for a sort.

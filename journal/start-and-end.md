@@ -27,7 +27,7 @@ must let its workers go before its successor launches others, after 3 s. A job o
   checkpoints without reading the claim:** 1.16 against 1.14. One request for 1,000 keys took 0.1 to 0.2 s, and that was the cost.
 - **Reading the claim for `_SUCCESS` while the files are published** would keep the rules and save one request's time. But it would stretch the moment in which
   an emptied location can get a `_SUCCESS` from one request to all of publishing. Not built.
-- **Not looking at each published file.** That look is how a damaged file, or a store that answers "done" too early, is noticed. Not built.
+- **Not looking at each published file.** That look is how a damaged file, or a store that answers "done" too early, is noticed. Not built then; [see below](#no-look-at-each-file-on-amazons-s3).
 
 ## Footers, and the first download
 
@@ -46,3 +46,19 @@ So on 64 machines it gained little: the store answers 2,300 to 3,000 of these re
 And the union of the schemas would be known only after the job had begun to write. It needs a second way to plan, for the tables whose files are not alike.
 
 A worker also waited 0.5 s for the rendezvous before its first download, since 1,000 register at once. Now only its first collective waits.
+
+## No look at each file on Amazon's S3
+
+After completing a file we read its size and its mark with a HEAD. On Amazon's S3 that is now left out where the listing before `_SUCCESS` shows as much.
+
+| What the HEAD catches | What catches it without |
+|---|---|
+| The file is missing, or has another size | The listing, which asks for the same rollback |
+| Another object of the same size has the key | The completion's `If-None-Match`, if this is its first try |
+| A repeated completion is answered "done", although its twin is still at work or the object has been replaced | Nothing, so the HEAD stays: after a hedge or a retry, when the same coordinator publishes again, and for every later coordinator |
+| Damage, before the earlier output is removed | Nothing, so it stays with `--overwrite` |
+
+It also stays on other stores, with `--recheck always`, and for `_SUCCESS` and the workers' own objects.
+
+That saves one read for each file. On [the model](the-model.md), on busy cores, publishing took a median of 0.46 s in five runs (0.39 to 0.55), and 0.53 in ten with the HEADs (0.42 to 0.66).
+A prototype on 1,000 workers took 0.6 s for 0.77. None of this has run on Amazon's S3 itself.

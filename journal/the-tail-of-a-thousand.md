@@ -46,7 +46,7 @@ Only the first row was timed alone. The others' gains are counts from those repo
 
 **We first read that as a second gained, and that was too much.** Later runs showed that the build takes from 2.7 to 4.3 s with or without the wait, perhaps by the last cold start, since these jobs had no spares.
 Between runs whose builds took equally long, the wait gains about 0.25 s after a quick build, and nothing after a slow one. [It had gained nothing on the slice](waves.md).
-The wait leaves the downlink idle for a moment, so it is only for jobs that write about as much as they read, and not within a burst.
+The wait leaves the downlink idle for a moment, so it is only for jobs that write about as much as they read, and not within a burst. It was [deleted](small-waves.md) once waves had become small.
 
 We left out the early download. Beside the wait, the ranks ended no sooner for it, and on 1,000 workers its 900 requests would delay the footers.
 
