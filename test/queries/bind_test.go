@@ -95,6 +95,8 @@ func (j judge) compare(q queries.Query) (string, error) {
 		return duckRefuses, nil // There it looks for a column even if it would then take the alias.
 	case err != nil && strings.Contains(err.Error(), "duplicate alias") && strings.Contains(q.Text, "FULL"):
 		return duckRefuses, nil // It finds the columns of a full join's USING by their tables' names.
+	case err != nil && strings.Contains(err.Error(), "but the expression has a subquery"):
+		return duckRefuses, nil // It cannot use the alias of one.
 	case err != nil && dataError.MatchString(err.Error()):
 		return duckRefuses, nil // It has folded a constant.
 	case err != nil:

@@ -192,6 +192,8 @@ func valueOf(e *expr.Expr) string {
 		return fmt.Sprintf("date_part('%s', %s)", e.Text, args[0])
 	case expr.OpTrueIfFails:
 		return "coalesce(TRY(" + args[0] + " IS TRUE), true)"
+	case expr.OpMean:
+		return "(" + args[0] + " / " + args[1] + ")"
 	case expr.OpAtMostOne:
 		return "CASE WHEN " + args[0] + " > 1 THEN error('More than one row') WHEN " + args[0] + " <= 1 THEN true END"
 	case "key":

@@ -23,6 +23,7 @@ func structural() []function {
 		},
 		{Entry: internal(OpTryCast), kernel: func(e *Expr) operation { return tryCaster(e.Args[0].Type, e.Type) }, bytes: copiesBytes, fails: neverFails},
 		{Entry: internal(OpExtract), kernel: func(e *Expr) operation { return extractor(e.Text) }, fails: neverFails},
+		{Entry: internal(OpMean), kernel: mean, fails: neverFails},
 		{Entry: internal(OpAtMostOne), kernel: fixed(atMostOne), fails: mayFail},
 		{Entry: internal(OpKey), kernel: fixed(keyOperation), bytes: copiesBytes, fails: mayFail},
 		{Entry: internal(OpPartition), kernel: partitioner, bytes: copiesBytes, fails: mayFail},

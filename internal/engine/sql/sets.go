@@ -158,15 +158,13 @@ func (b *binder) groupingBits(t *term, g *grouping) *expr.Expr {
 // If the calls can be rolled up, the rows are first grouped by all groups, so that far fewer are repeated.
 func (b *binder) overSets(at int, g *grouping, input Node) Node {
 	groups, calls := g.groups, g.aligned(input)
-	rollsUp := !slices.ContainsFunc(calls, func(c Call) bool { return c.Distinct || !c.RollsUp() })
+	rollsUp := !slices.ContainsFunc(calls, func(c Call) bool { return c.Distinct || !c.RollsUp() && !isPlainMean(c) })
 	each, results := &grouping{}, []*expr.Expr(nil)
 	if rollsUp {
 		finest := &grouping{}
 		groups = b.addGroups(finest, groups)
-		for _, c := range calls {
-			results = append(results, c.RollUp(b.add(finest, c), func(a *expr.Aggregate) *expr.Expr { return b.add(each, Call{Aggregate: a}) }))
-		}
-		input = &Aggregate{input, finest.groups, calls, slices.Concat(finest.groupsOut, finest.callsOut)}
+		results = mapped(calls, func(c Call) *expr.Expr { return b.rolledUp(at, c, finest, each) })
+		input = &Aggregate{input, finest.groups, finest.calls, slices.Concat(finest.groupsOut, finest.callsOut)}
 	} else {
 		results = mapped(calls, func(c Call) *expr.Expr { return b.add(each, c) })
 	}
@@ -186,6 +184,22 @@ func (b *binder) overSets(at int, g *grouping, input Node) Node {
 	}
 	grouped := &Aggregate{rows, each.groups, each.calls, slices.Concat(each.groupsOut, each.callsOut)}
 	return &Project{grouped, slices.Concat(each.groupsOut, results), slices.Concat(g.groupsOut, []*expr.Expr{g.sets.number}, g.callsOut)}
+}
+
+// isPlainMean reports whether a call is an avg whose sum cannot overflow.
+func isPlainMean(c Call) bool { return c.Op == "avg" && c.Args[0].Type.FitsWord() }
+
+// rolledUp returns a call's result for the groups of whole, whose input is the groups of parts.
+func (b *binder) rolledUp(at int, c Call, parts, whole *grouping) *expr.Expr {
+	if c.RollsUp() {
+		return c.RollUp(b.add(parts, c), func(a *expr.Aggregate) *expr.Expr { return b.add(whole, Call{Aggregate: a}) })
+	}
+	total := func(op expr.Op) *expr.Expr {
+		a, err := expr.NewAggregate(op, c.Args[0], c.Filter)
+		check(at, err)
+		return b.rolledUp(at, Call{Aggregate: a}, parts, whole)
+	}
+	return expr.Mean(total("sum"), total("count"))
 }
 
 // repeated returns each row once for each set, and the new numbers of its columns. They are followed by isReal, by whether the set
