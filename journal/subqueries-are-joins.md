@@ -40,3 +40,11 @@ It must propose that before the tables are sampled, and withdraws it if the filt
 | 17 | 5.36 | 1.44 | 0.85 |
 | 20 | 2.55 | 1.50 | 0.91 |
 | 2 | 0.87 | 0.95 | 0.32 |
+
+Ten queries that were written to find cliffs, on the same tables and one worker, led to two more changes.
+
+- A `CUBE` of three columns with an `avg` took 16.2 CPU seconds and DuckDB 1.7, since `avg` has no rollup and every row was repeated eight times. With `sum` it took 0.6. So a mean is rolled up as its sum and its count, and divided as the aggregate does.
+  With `DISTINCT`, a variance or a quantile, every row is still repeated for each set.
+- `EXISTS (SELECT 1 FROM supplier WHERE s_acctbal > c_acctbal + 5000)` was stopped after 25 s, and I took that for a test of every pair. That was wrong: the benchmark had been waiting for DuckDB, and our index answered in 0.43 s.
+  But `<>` has no index. With 450,000 rows on each side and 25 keys, an `EXISTS` by `<>` was stopped after 12 s.
+  A semi or an anti join by one comparison therefore takes only the least or the greatest value of each key, or both for `<>`, if a key has 16 rows or more (`optimize/extremes.go`). The two queries then take 0.27 and 0.54 s.

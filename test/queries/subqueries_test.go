@@ -101,6 +101,7 @@ func TestSetOperationsTakeNullsAsEqual(t *testing.T) {
 func TestGroupingSetsEachGiveTheirGroups(t *testing.T) {
 	agreesOnEach(t, `SELECT k, a // 6, sum(b), count(*), GROUPING(k, a // 6) FROM t GROUP BY ROLLUP (k, a // 6)
 		SELECT k, a > 5 AS big, avg(a), count(DISTINCT k), median(a) FILTER (a > 2), count(*), grouping_id(k) FROM u GROUP BY CUBE (1, big)
+		SELECT k, avg(a), avg(a * 0.37) FILTER (k > 1), avg(a::FLOAT), avg(nullif(k, 2)) FROM u GROUP BY ROLLUP (k)
 		SELECT k, count(*), max(s) FROM t WHERE a > 99 GROUP BY ROLLUP (k)
 		SELECT k, count(*), avg(1), list(a ORDER BY a) FROM t WHERE a > 99 GROUP BY GROUPING SETS ((), k, ())
 		SELECT k, s, d, min(a) FROM t GROUP BY k, GROUPING SETS ((s, d), (k), ROLLUP ((s, k), d))
@@ -122,5 +123,16 @@ func TestASubqueryThatSkipsUnwantedKeysKeepsItsAnswer(t *testing.T) {
 			SELECT count(*) FROM facts f JOIN parts p USING (k) WHERE j = 8 AND x > (SELECT avg(x) FROM facts WHERE k = f.k)
 			SELECT count(n) FROM parts a LEFT JOIN (SELECT k FROM parts WHERE j = 8) b USING (k) JOIN (SELECT k, sum(x) n FROM facts GROUP BY k) g ON g.k = a.k
 			SELECT count(n) FROM (SELECT k FROM parts WHERE j = 8) RIGHT JOIN (SELECT k, sum(x) n FROM facts GROUP BY k) USING (k)`)
+	})
+}
+
+func TestAnExistsByOneComparisonNeedsOnlyTheExtremes(t *testing.T) {
+	const table = "SELECT nullif(i %% 4, 3) AS c, if(c = 2, 50, nullif(i * %d %% %d, 40)) AS x, x::VARCHAR AS s, if(x = 9, 'nan'::DOUBLE, x) AS f FROM range(%d) _(i)"
+	withTables(t, map[string]string{"a": fmt.Sprintf(table, 1, 101, 404), "b": fmt.Sprintf(table, 3, 61, 300)}, func(j judge) {
+		for _, condition := range []string{"a.x < b.x", "b.x <= a.x - 30", "b.s > a.s AND a.c = 1", "a.f >= b.f", "a.f < b.f", "a.x <> b.x", "a.x > b.x AND b.x > 999"} {
+			for _, kind := range []string{"SEMI JOIN b ON ", "ANTI JOIN b ON a.c = b.c AND "} {
+				j.answers(t, "SELECT * FROM a "+kind+condition, "SELECT * FROM a "+kind+condition)
+			}
+		}
 	})
 }

@@ -6,6 +6,7 @@
 //	limit.go               a limit picks its rows once, and may shorten scans
 //	reduce.go              a grouping below a join may first drop the rows whose keys the join cannot match
 //	order.go               joins are put in order, by the estimates of estimate.go
+//	extremes.go            a semi join by one comparison may need only the least and the greatest value of each key
 //	early.go               an input of a join may be grouped first
 //	lower.go, join.go      only the columns that are read become fields, and each join gets its build side
 //

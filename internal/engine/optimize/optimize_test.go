@@ -137,6 +137,7 @@ func TestPlans(t *testing.T) {
 		{"a single row is joined before a table", "SELECT big.s FROM big JOIN mid USING (k) WHERE mid.x > (SELECT max(x) FROM tiny)", "(big[k s] = (mid[k x].compute =if tiny[x].group.compute))"},
 		{"a join without a key comes last", "SELECT big.s FROM tiny, other, big WHERE big.k = other.k", "((big[k s] = other[k]).compute = tiny[k].compute)"},
 		{"a single row completes a key", "SELECT big.s FROM mid, big WHERE mid.k = big.k + (SELECT max(k) FROM tiny)", "((big[k s].compute = tiny[k].group.compute).compute = mid[k])"},
+		{"one comparison needs only a key's extremes", "SELECT s FROM mid SEMI JOIN big ON mid.j = big.j AND mid.x <> big.x", "(mid[j x s]? =if big[j x].group)"},
 		{"unread calls are left out", "SELECT k FROM (SELECT k, sum(x) FROM big GROUP BY k)", "big[k].group"},
 		{
 			"a filter crosses keys", "SELECT big.s FROM tiny JOIN mid USING (k) JOIN big ON big.k = mid.k WHERE tiny.k < 5",

@@ -76,7 +76,8 @@ func (r *region) gather(n *node) {
 		r.gather(n.inputs[left])
 		needs := r.needs(first, slices.Concat(n.keys[left], n.conditions)...)
 		l := r.addLeaf(n.inputs[right])
-		l.waits, l.needs = n, needs
+		l.own = r.keepExtremes(n, l.own)
+		l.part, l.waits, l.needs = l.own, n, needs
 		return
 	}
 	for side, in := range n.inputs {
