@@ -159,7 +159,8 @@ func (b *binder) groupingBits(t *term, g *grouping) *expr.Expr {
 func (b *binder) overSets(at int, g *grouping, input Node) Node {
 	groups, calls := g.groups, g.aligned(input)
 	rollsUp := !slices.ContainsFunc(calls, func(c Call) bool { return c.Distinct || !c.RollsUp() && !isPlainMean(c) })
-	each, results := &grouping{}, []*expr.Expr(nil)
+	each := &grouping{}
+	var results []*expr.Expr
 	if rollsUp {
 		finest := &grouping{}
 		groups = b.addGroups(finest, groups)
