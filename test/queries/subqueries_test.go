@@ -73,6 +73,8 @@ func TestASubqueryOfSeveralRowsFailsTheJob(t *testing.T) {
 func TestInAndExistsAreValuesWithTheirNulls(t *testing.T) {
 	agreesOnEach(t, `SELECT a FROM t WHERE k NOT IN (SELECT k FROM u)
 		SELECT a FROM u WHERE k NOT IN (SELECT k FROM v)
+		SELECT a, a IN ((SELECT max(k) FROM v), 3) x, a NOT IN ((SELECT min(k) FROM v) + 1) y FROM u
+		SELECT a, a IN (((SELECT k FROM v))) x, a IN ((SELECT k FROM v) UNION (SELECT 3) ORDER BY 1 LIMIT 2) y FROM u
 		SELECT a FROM u WHERE k NOT IN (SELECT k FROM v WHERE e > 5)
 		SELECT a FROM u WHERE k NOT IN (SELECT nullif(a, 4) FROM t WHERE t.k = u.a // 4)
 		SELECT a FROM u WHERE k NOT IN (SELECT nullif(a, 4) FROM t WHERE t.a < u.a)

@@ -251,15 +251,6 @@ func (p *parser) source() *source {
 	return s
 }
 
-// atSubquery reports whether a query in parentheses comes next.
-func (p *parser) atSubquery() bool {
-	n := 0
-	for n <= MaxDepth && p.peekAt(n).key == "(" {
-		n++
-	}
-	return n > 0 && p.startsQuery(n)
-}
-
 // startsQuery reports whether one begins so many tokens ahead.
 func (p *parser) startsQuery(ahead int) bool {
 	return p.peekAt(ahead).key == "select" || p.peekAt(ahead).key == "with" || p.atValues(ahead)

@@ -164,15 +164,28 @@ func (p *parser) membership(value *term) (t *term) {
 		t = operator(at, expr.OpBetween, value, low, p.operators(concatLevel))
 	case !p.accept("in"):
 		p.unexpected()
-	case p.atSubquery():
-		t = term{kind: subqueryTerm, text: inSubquery, at: at, query: parenthesized(p, p.query)}.over(value)
 	default:
-		t = operator(at, expr.OpIn, append([]*term{value}, parenthesized(p, p.expressions)...)...)
+		t = parenthesized(p, func() *term { return p.among(at, value) })
 	}
 	if not {
 		return operator(at, expr.OpNot, t)
 	}
 	return t
+}
+
+// among parses what IN has in parentheses: a query, or a list. Both can begin with a query in parentheses of its own.
+func (p *parser) among(at int, value *term) *term {
+	in := term{kind: subqueryTerm, text: inSubquery, at: at}
+	if p.startsQuery(0) {
+		in.query = p.query()
+		return in.over(value)
+	}
+	items := p.expressions()
+	if first := items[0]; len(items) == 1 && first.kind == subqueryTerm && first.text == scalarSubquery {
+		in.query = p.queryAfter(first.query)
+		return in.over(value)
+	}
+	return operator(at, expr.OpIn, append([]*term{value}, items...)...)
 }
 
 func (p *parser) expressions() []*term { return list(p, p.expression) }
