@@ -6,6 +6,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-fill-through-the-store-outlasts-its-step](a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.
 - [a-hedge-counts-against-a-filter](a-hedge-counts-against-a-filter.md): `TestAFilterForOneChromosomeReadsATenthOfTheTable` failed once on a busy machine, with 10.7% read where 6.6% is usual.
 - [a-leftover-round-resets-the-count-of-rollbacks](a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
+- [a-locked-thread-took-the-emulators-with-it](a-locked-thread-took-the-emulators-with-it.md): A test's S3 server ended a thread as it stopped, and another test's processes died with that.
 - [a-named-index-is-lost-if-a-column-has-its-name](a-named-index-is-lost-if-a-column-has-its-name.md): The index of `groupby("depth").agg({"depth": "count"})` was missing from the output, with status 0.
 - [a-note-changes-another](a-note-changes-another.md): One note of a plan decided whether another was copied, and whether others stayed together.
 - [a-programs-filter-compares-stored-values](a-programs-filter-compares-stored-values.md): The `where` of `r.read` and `input.Read` ignored collations, the order of categories and Spark's legacy calendar, so it chose the wrong rows with status 0.

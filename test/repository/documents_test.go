@@ -90,6 +90,18 @@ func TestTheWalkthroughNamesWhatItsLinksDeclare(t *testing.T) {
 	}
 }
 
+func TestTheReadmeIsShortAndCountsTheOpenBugs(t *testing.T) {
+	readme := read(t, "README.md")
+	if words := len(bytes.Fields(readme)); words > 700 {
+		t.Errorf("README.md has %d words, and should have at most 700", words)
+	}
+	bugs, _, _ := bytes.Cut(read(t, "docs/known-issues.md"), []byte("## What Lockstep cannot prevent"))
+	open := bytes.Count(bugs, []byte("\n| ")) - bytes.Count(bugs, []byte("\n| What happens"))
+	if !bytes.Contains(readme, fmt.Appendf(nil, "[%d bugs are open]", open)) {
+		t.Errorf("README.md should say that %d bugs are open", open)
+	}
+}
+
 func TestEveryJournalEntryIsInTheIndex(t *testing.T) {
 	for _, folder := range []string{"journal", "journal/bugs"} {
 		index := filepath.Join(folder, "README.md")

@@ -103,7 +103,10 @@ func start(dir string, command func(address string) *exec.Cmd) (*Server, error) 
 	s := &Server{Endpoint: "http://" + address, Dir: dir, ended: make(chan struct{})}
 	started := make(chan error)
 	go func() {
-		runtime.LockOSThread() // Pdeathsig follows the thread that started the child
+		// Pdeathsig follows the thread that started a child. A thread that stayed locked would
+		// end with this goroutine, and so would any child that another test had started from it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
 		defer close(s.ended)
 		err := cmd.Start()
 		started <- err
