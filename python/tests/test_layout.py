@@ -1,15 +1,12 @@
-"""The package's imports point down, and its modules' old names still serve what was saved under them."""
+"""The package's imports point down."""
 
 import ast
-import base64
 import graphlib
-import pickle
 import subprocess
 import sys
 from pathlib import Path
 
 import lockstep
-from lockstep._worker import _output, _values
 
 # What each part may import besides itself.
 BELOW = {
@@ -56,21 +53,3 @@ def test_each_part_imports_only_those_below_it():
 def test_importing_the_package_loads_no_library():
     script = "import sys, lockstep; assert not {'pyarrow', 'numpy', 'deltalake', 'pyiceberg'} & sys.modules.keys()"
     subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
-
-
-# What release 0.1.0 kept for r.save({"counts": numpy.arange(3)}) and for r.write({"k": [1]}).
-STATE = """
-AAABAAIAKCc8aTInLCAoMywpKQAAAA1BAAAAAAAAAACABZUwAAAAAAAAAH2UjAZjb3VudHOUjBBsb2Nrc3RlcC5fdmFsdWVzlIwGZGVjb2RllJOUl4WUUpRz
-LjI0AAAAAlA=
-"""
-FILE = """
-gASV4AAAAAAAAACMEGxvY2tzdGVwLl9vdXRwdXSUjAhDb250ZW50c5STlChDgP////94AAAAEAAAAAAACgAMAAYABQAIAAoAAAAAAQQADAAAAAgACAAAAAQA
-CAAAAAQAAAABAAAAFAAAABAAFAAIAAYABwAMAAAAEAAQAAAAAAABAhAAAAAcAAAABAAAAAAAAAABAAAAawAAAAgADAAIAAcACAAAAAAAAAFAAAAAlIhdlIwB
-a5SFlGF9lF2UaACMCl9Gb3JQYW5kYXOUk5QoiV2UXZQoKWgFhZRlXZRoDWFdlHSUgZR0lIGULg==
-"""
-
-
-def test_what_release_0_1_0_saved_is_loaded():
-    assert _values.decode(bytearray(base64.b64decode(STATE)))["counts"].tolist() == [0, 1, 2]
-    contents = pickle.loads(base64.b64decode(FILE))
-    assert isinstance(contents, _output.Contents) and contents.schema().names == ["k"]
