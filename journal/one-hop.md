@@ -20,7 +20,7 @@ and its neighbours' handshakes took their turn in one queue with 32 places. Ever
 **Fix.** A worker dials no shortcut until it has had a route to every neighbour. A neighbour that is missing holds up the first round anyway. Putting neighbours first in the queue
 would be a second rule, and would still let the shortcuts' packets crowd the link. Test: `TestShortcutsWaitUntilTheGridIsComplete`.
 
-**The fix has not run on 1,000 workers,** in the model or on machines. So this is a cause, and may not be the only one.
+With the fix, one run of the model on 1,000 workers did not collapse: see below. It has not run on that many machines, so this may not be the only cause.
 
 | Other guesses | What we saw |
 |---|---|
@@ -36,7 +36,18 @@ The model's `flat`, with the fix, in turns on the same tables and verified. All 
 | Grid | 14.6, 14.6 | 613, 612 | 97, 98 |
 | Hybrid | 13.5, 13.3 | 515, 546 | 12, 9 |
 
-Before the fix only 2 MB were forwarded, since shortcuts came sooner. With the cores full throughout, the hybrid took 16.9 s and the grid 16.5. The burst and the faults were not timed.
+Before the fix only 2 MB were forwarded, since shortcuts came sooner. With the cores full throughout, the hybrid took 16.9 s and the grid 16.5.
+
+On a quiet machine of 32 cores, before small waves, in turns and verified:
+
+| The model | Grid, s | Hybrid, s |
+|---|---|---|
+| `flat` | 14.9, 15.2 | 13.0, 13.4 |
+| `burst`; the slower runs needed a second round | 8.1, 9.5 | 8.2, 9.1 |
+| `faults` | 17.1, 17.2 | 15.1, 15.8 |
+| `1000`, both short of CPU | 23.2 | 22.6 |
+
+On 1,000 it took one round and replaced nobody. Forwarded bytes fell from 199 MB a worker to 65. Each worker needed about 1.1 s more CPU and 19 MB more memory.
 
 The model at 1,000 cannot time shortcuts. Handshakes do not shrink, so there they are about a fifth of all that a worker sends.
 

@@ -101,6 +101,10 @@ but its only request then is a poll that ends after one. It now goes by the poll
 **Why the worker with a hundredth of a core was taken for frozen.** The test's program drew its 8 MB in one call, during which the process sent nothing for over 3 s. Probably the collector waits for that call with all else stopped.
 That happened in 7 of 10 runs, and in none of 20 that drew the same bytes 4 KiB at a time. The verdict was right, so the program was changed.
 
+**Its silences did not count against it.** While any worker was late with a heartbeat, the rule judged nobody, since that one may hold up any other. But a worker that is short of CPU is late most of the time,
+so it gathered about 2 s of lag in a round of 6.5. The test of long calls, which wants it gone by round 8, failed in CI, and then in four of eight runs on a busy machine: it went in rounds 7 to 10, or once as frozen.
+Now a worker that alone is silent is still judged, and only the others are not. In eight runs it went in round 5 or 6, or twice as frozen in round 3. The test is unchanged.
+
 ## A last resort that was not built
 
 For a slow majority, and for lossy workers that nothing singles out, we weighed replacing every unfinished worker once, at half of the round's timeout.

@@ -21,3 +21,5 @@ Then a shortcut that died had all the others tested. All 16,000 ends were closed
 **Cost.** A hybrid worker sends up to twice as many keep-alives. Congestion can cost a shortcut sooner, whose calls then cross two links.
 
 **Tests.** `TestShortcutsDoNotChangeHowTheGridsLinksAreKeptAlive` in `internal/net/mesh`, and `TestAnOptionalLinkThatWasIdleIsGivenUpSoon` in `internal/net/heal`.
+
+**It still shows under load.** With 144 workers and mappings that are dropped after 2 s, the join missed its round timeout of 15 s in 6 of 8 runs of 0.1.0, and in 4 of 8 since. Both were on a very busy machine. The cause of that remainder is not known.

@@ -42,21 +42,26 @@ func (m *Machine) replaceSlow(span time.Duration) {
 		return // Neither a pause of the coordinator nor an outage of the store is a worker's fault.
 	}
 	var waiting, theirRows int64
+	var silent []wire.Rank
 	for r := range wire.Rank(len(m.ranks)) {
 		h := &m.ranks[r].heartbeat
-		if (!h.Registered || h.Routes.Missing > 0 || m.detector.Late(r) || m.ranks[r].isRefused()) && !m.canDoWithout(r) {
+		if (!h.Registered || h.Routes.Missing > 0 || m.ranks[r].isRefused()) && !m.canDoWithout(r) {
 			return // Any rank may be held up by that, and the cure lies elsewhere.
+		}
+		if m.detector.Late(r) && !m.canDoWithout(r) {
+			silent = append(silent, r)
 		}
 		if m.isWaiting(r) {
 			waiting, theirRows = waiting+1, theirRows+h.RowsOut
 		}
 	}
-	if waiting == int64(len(m.ranks)) {
+	if waiting == int64(len(m.ranks)) || len(silent) > 1 {
 		return // Nothing shows for whom.
 	}
 	for r := wire.Rank(0); m.isRank(r) && m.phase == running; r++ {
 		s := &m.ranks[r]
-		if s.incarnation == 0 {
+		// A worker that is short of CPU is often silent. That may hold up any other, so only it is judged meanwhile.
+		if s.incarnation == 0 || len(silent) == 1 && (r != silent[0] || m.isWaiting(r)) {
 			continue
 		}
 		if s.lag.attempt != m.log.Attempt { // The others have a head start on one that came late.

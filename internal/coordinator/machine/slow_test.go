@@ -140,11 +140,20 @@ func TestNeitherAnOutageOfTheStoreNorAPauseOfTheCoordinatorMakesAWorkerSlow(t *t
 	s.expect(10, "..w.", "")
 }
 
-func TestNobodyIsSlowWhileAWorkerIsSilent(t *testing.T) {
+func TestNoOtherIsSlowWhileAWorkerIsSilent(t *testing.T) {
 	s := newSlowRound(t)
 	for range 6 {
 		s.expect(2, "..w", "")
 		s.Message(4, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{Registered: true}})
 	}
 	s.expect(5, "..w.", "")
+}
+
+func TestAWorkersOwnSilencesCountAgainstIt(t *testing.T) {
+	s := newSlowRound(t)
+	for range 5 {
+		s.Message(4, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{Registered: true}})
+		s.expect(2, "...", "")
+	}
+	s.expect(3, "...w", "3 at 2")
 }
