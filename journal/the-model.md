@@ -81,3 +81,24 @@ The kernel repeats a SYN after one real second, which nothing short of BPF can c
 We had sized the clean run for 100 s, which is what its uplink needs. It took 172 s in each of three runs: as long as its downloads and its uploads one after the other. So the lives are parts of the same version's clean run, and not fixed.
 
 `lives:clean` took 193 s and read 2.1 GB. `lives:all` took 707 s in 14 rounds, redid two, and read 10.0 GB. Both took the shuffle plan, and shared their four cores, which the planner allows for.
+
+## The slice at 021c6009
+
+Three runs on an idle machine. A worker wrote 369 MB, or 316 with `--any-order`. Its uplink alone needed 6.4 s.
+
+| Side | Seconds | Requests a worker |
+|---|---|--:|
+| `flat` | 10.6, 10.6, 10.9 | 36 |
+| `burst` | 9.0, 9.8, 9.3 | 41 |
+| `2GiB` | 11.2, 11.6, 12.4 | 36 |
+| `any-order` | 9.7, 10.0, 10.7 | 36 |
+| `recheck`: with `--recheck always` | 12.6, 13.4, 13.1 | 43 |
+
+## b812d21a against 0.1.0
+
+[The manual](../docs/benchmarks.md#the-model) has the runs. The model's `flat`, `faults` and `2GiB` each take 0.81 of the time in the median, and `burst` 0.99.
+
+- **Shortcuts are most of the gain.** At b7fa478f, `flat` took 14.9 and 15.2 s on the grid, and 13.0 and 13.4 s with them. A worker forwards about 12 MB in place of 100.
+- **`burst` waits for the store's stalls.** Its runs had three, two and one rounds, and took 10.6, 10.4 and 8.3 s. A stalled upload should cost its piece, and not a round.
+- **The slice is short of CPU,** so smaller output buys it nothing. On `2GiB`, Zstandard raised the CPU time from 130 to 152 s, and the median time by 6%. With the burst, `--codec auto` still takes Snappy there.
+- **`model:1000` could not judge shortcuts.** It took 23.2 s on the grid and 22.6 s with them, in one run each of b7fa478f. Both were short of CPU.

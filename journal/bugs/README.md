@@ -15,6 +15,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-query-joins-on-a-key-with-a-collation](a-query-joins-on-a-key-with-a-collation.md): A query compared strings that have one of Spark's collations byte by byte, so brca1 did not meet BRCA1.
 - [a-query-turns-variants-and-geometries-into-their-bytes](a-query-turns-variants-and-geometries-into-their-bytes.md): After `UNION ALL`, `CASE` or `DISTINCT`, a variant was a plain struct and a geometry a `BLOB`.
 - [a-rank-that-has-rested-is-never-late](a-rank-that-has-rested-is-never-late.md): A rank that had waited for the others' keys could no longer find itself late, and held its round up for 65 s.
+- [a-rank-that-waits-for-a-dead-maker-leaves](a-rank-that-waits-for-a-dead-maker-leaves.md): A healthy rank of a short shuffle sometimes leaves its work as late after another rank has died.
 - [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
 - [a-request-count-went-by-the-load](a-request-count-went-by-the-load.md): `TestAJobKeepsToItsRequestsAndBytes` counted the second look that follows a hedged completion.
 - [a-second-of-throttling-ends-a-join-on-lambda](a-second-of-throttling-ends-a-join-on-lambda.md): A join with `--workers auto` failed at once if Lambda answered one question about the function with 429 or 500.

@@ -109,7 +109,7 @@ func TestFaults(t *testing.T) {
 			s.play(t, name, data)
 		})
 	}
-	playAll(play, func(s scenario) bool { return s.needsCores }, workers)
+	playAll(play, func(s scenario) bool { return s.needsCores }, 2*workers)
 	t.Parallel() // The package's other tests have waited until now.
 	// These spend most of their time waiting for a timeout or a link. The slow ones have a queue
 	// of their own, so that none of them starts last.
