@@ -130,6 +130,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [drawn-queries](drawn-queries.md): tables that really spill without a hook, and the errors that only Lockstep meets.
 - [buffers-and-files-reviewed](buffers-and-files-reviewed.md): poisoned buffers, listings of odd names, and memory that wide tables had lost.
 - [sql-review](sql-review.md): a limit that picked its rows twice, ranges in other spellings, and what held.
+- [seeing-the-answer](seeing-the-answer.md): a printed result is committed like any other, to a place whose name says whose it is.
 - [partitioned-output](partitioned-output.md): one encoder for all partitions, and a rank's files count together or not at all.
 - [even-writing](even-writing.md): giving each rank dense and sparse rows evened the writing where matches cluster, but saved no time, and was deleted.
 - [guards](guards.md): counts that every join keeps decide `--expect` and `--min-matched`; a job with other guards is another job.

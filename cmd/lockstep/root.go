@@ -33,6 +33,7 @@ Exit status: 0 done, 1 failed, 2 refused: nothing began, and trying again cannot
 	// Services.
 	root.AddCommand(rendezvousCommand(), relayCommand())
 	root.AddCommand(roleCommands()...)
+	root.AddCommand(holdPlaceCommand())
 
 	// The lab.
 	root.AddCommand(labHostCommand(), storeModelCommand())

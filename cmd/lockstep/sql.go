@@ -15,20 +15,21 @@ import (
 func sqlCommand() *cobra.Command {
 	var (
 		job       jobFlags
+		printing  answerFlags
 		out, file string
 	)
 	args := query.Args{Tables: map[string]query.Table{}}
 	cmd := &cobra.Command{
 		Use:   `sql ("SELECT ..." | --file FILE)`,
 		Short: "Run a query on Parquet tables",
-		Long: `Sql writes the result of one SELECT to OUT as Parquet. The output is complete and
-exact once OUT/_SUCCESS exists.
+		Long: `Sql prints the result of one SELECT. With --out it writes that as Parquet, which is
+complete and exact once OUT/_SUCCESS exists. DESCRIBE gives a table's columns.
 
 A query means what it does in DuckDB. It may have joins, ranges, groups, sorts,
 WITH and UNION ALL: docs/sql.md lists all that it may have, and the rest is refused.
 
-Tables are given as they are to join, and a job is resumed in the same way.`,
-		Example: `  lockstep sql --table variants=data/variants --table samples=data/samples --out counts \
+Tables are given as they are to join, and a job with --out is resumed in the same way.`,
+		Example: `  lockstep sql --table variants=data/variants --table samples=data/samples \
       "SELECT cohort, count(*) AS calls FROM variants JOIN samples USING (sample_id) GROUP BY ALL"
 
   # What steps would it take, and how long?
@@ -43,15 +44,21 @@ Tables are given as they are to join, and a job is resumed in the same way.`,
 			if args.SQL, err = queryText(words, file); err != nil {
 				return refusal{err}
 			}
+			if !cmd.Flags().Changed("out") {
+				return printing.print(cmd, &job, args)
+			}
+			if err := printing.checkUnused(); err != nil {
+				return err
+			}
 			return job.runEngine(cmd, query.Program, args.Encode(), out)
 		},
 	}
 	flags := cmd.Flags()
 	flags.Var(&namedTables{tables: args.Tables}, "table", "a table of the query, as `NAME=URL`; the URL may be a glob in quotes, or @FILE with one URL a line; repeat it for each table")
 	flags.StringVar(&file, "file", "", "read the query from this `file`")
+	printing.add(cmd)
 	job.addEngine(cmd, engineFlags{&out, &args.Codec, &args.Into, &args.Plan, &args.Compress, &args.PlainEncoding, &args.AnyOrder, &args.MinRounds})
 	addPartitionFlag(cmd, &args.PartitionBy)
-	require(cmd, "table", "out")
 	return cmd
 }
 

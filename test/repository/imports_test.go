@@ -14,7 +14,7 @@ var layers = [][]string{
 	{"cmd", "bench", "examples"},
 	{"query"},
 	{"join", "input", "internal/programs", "internal/python", "internal/report/htmlreport", "internal/sim"},
-	{"internal/share"},
+	{"internal/share", "internal/answer"},
 	{"internal/engine"},
 	{"internal/data/table"},
 	{"internal/data/listing", "internal/data/annotation"},

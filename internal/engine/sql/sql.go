@@ -34,6 +34,8 @@ const (
 type Statement struct {
 	text  string
 	query *query
+	// describes says that its result is the columns of the query, and not the rows.
+	describes bool
 }
 
 // Parse reads one query, as a user typed or saved it. Its error is an *Error.
@@ -42,13 +44,17 @@ func Parse(text string) (_ *Statement, err error) {
 	defer catch(text, &err)
 	checkText(text)
 	p := &parser{lexer: lexer{text: text}}
-	var q *query
-	p.whole(func() { q = p.statement() })
-	return &Statement{text, q}, nil
+	s := &Statement{text: text}
+	p.whole(func() { s.query, s.describes = p.statement() })
+	return s, nil
 }
 
-func (p *parser) statement() *query {
-	q := p.query()
+func (p *parser) statement() (q *query, describes bool) {
+	if describes = p.skip("describe") || p.skip("desc"); describes {
+		q = p.described()
+	} else {
+		q = p.query()
+	}
 	if p.accept(";") {
 		for p.accept(";") {
 		}
@@ -59,7 +65,7 @@ func (p *parser) statement() *query {
 	if p.peek().kind != endToken {
 		p.unexpected("the end")
 	}
-	return q
+	return q, describes
 }
 
 // A Table is what the binder knows of one: its schema, and a type for each field.
@@ -90,6 +96,9 @@ func (s *Statement) BindTables(tables map[string]Table) (*Query, error) {
 func (s *Statement) bind(b *binder) (_ *Query, err error) {
 	defer catch(s.text, &err)
 	r := b.query(s.query, environment{})
+	if s.describes {
+		r = b.query(description(r.names, r.node.Columns()), environment{})
+	}
 	check(s.query.at, meaning.CheckConverted(r.node.Columns()))
 	return &Query{Root: r.node, Names: distinctNames(r.names)}, nil
 }

@@ -7,13 +7,16 @@ import json
 import os
 import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from functools import cache, partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Union, get_args
+from types import MappingProxyType
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Union, get_args, overload
 
 from lockstep import _command
 from lockstep._client import _inputs
+from lockstep._client._answer import Answer
 from lockstep._client._inputs import Table
 from lockstep._client._staging import ReadPipe, Stage
 from lockstep._errors import Error, Failed, Refused, Wrong
@@ -129,11 +132,15 @@ def join(
     return _deliver(out, mode, txn, flags, lambda job, observe: _run("join", left, right, on, progress, job, observe, once))
 
 
-def sql(
+@overload
+def sql(query: str, *, tables: Mapping[str, Table] = ..., out: Out, **flags: Flag) -> Result: ...  # type: ignore[overload-overlap]
+@overload
+def sql(query: str, *, tables: Mapping[str, Table] = ..., **flags: Flag) -> Answer: ...
+def sql(  # type: ignore[misc]
     query: str,
     *,
-    tables: Mapping[str, Table],
-    out: Out,
+    tables: Mapping[str, Table] = MappingProxyType({}),
+    out: Out | None = None,
     mode: Mode | None = None,
     txn: str | None = None,
     # Off by default: see Args.PartitionBy in internal/engine/front/join/args.go.
@@ -144,8 +151,11 @@ def sql(
     progress: bool = True,
     # For the switches among these, see the flags in cmd/lockstep.
     **flags: Flag,
-) -> Result:
-    """Writes the result of one SELECT to `out` as Parquet. `tables` has those that it reads, by their names in it.
+) -> Result | Answer:
+    """Runs one SELECT. `tables` has those that it reads, by their names in it.
+
+    With `out`, it writes the result there as Parquet. Without, it returns the rows in memory, and leaves nothing behind.
+    Workers on other machines then need `scratch`, a URL that they and this machine can write to.
 
     The query means what it does in DuckDB, or is refused: see docs/sql.md.
     Other keywords, exceptions and resuming are as for `join`.
@@ -153,6 +163,12 @@ def sql(
     flags.update(partition_by=partition_by, workers=workers, overwrite=overwrite)
     if flags.get("dry_run"):
         raise TypeError("sql() has no dry_run: call lockstep.dry_run_sql() with the same arguments")
+    if out is None:
+        if mode or txn or partition_by or flags.get("standbys"):
+            raise Refused("mode, txn, partition_by and standbys are for an output that stays: give out")
+        with _temporary_location(flags) as url:
+            result = _commit(url, flags, lambda job: _run_sql(query, tables, progress, job))
+            return Answer(result.rows, result.report, result.dataset().to_table())
     if txn is not None:
         tables, flags = (dict(zip(given, _repeatable(given.values()), strict=True)) for given in (tables, flags))
     once = cache(Path.read_bytes)
@@ -180,6 +196,11 @@ def run(
     """
     flags.update(workers=workers, args=args, run_id=run_id, overwrite=overwrite)
     return _commit(out, flags, lambda job: _command.run(["run", _urls.absolute(program), *_spell_all(job)], progress))
+
+
+def _temporary_location(flags: Mapping[str, Flag]) -> AbstractContextManager[str]:
+    deciding = ("scratch", "lambda_", "hosts", "launcher", "env_file")
+    return _command.temporary_location(_spell_all({name: flags.get(name) for name in deciding}))
 
 
 def _repeatable(arguments: Collection[Any]) -> list[Any]:
@@ -264,9 +285,10 @@ def dry_run(left: Table, right: Table, *, on: Keys, out: Out, **flags: Flag) -> 
     return _describe(out, flags, lambda progress, job, observe: _run("join", left, right, on, progress, job, observe))
 
 
-def dry_run_sql(query: str, *, tables: Mapping[str, Table], out: Out, **flags: Flag) -> str:
+def dry_run_sql(query: str, *, tables: Mapping[str, Table] = MappingProxyType({}), out: Out | None = None, **flags: Flag) -> str:
     """Is `dry_run` for `sql`. The text also has the query's steps."""
-    return _describe(out, flags, lambda progress, job, observe: _run_sql(query, tables, progress, job, observe))
+    with _temporary_location(flags) if out is None else nullcontext(out) as location:
+        return _describe(location, flags, lambda progress, job, observe: _run_sql(query, tables, progress, job, observe))
 
 
 def _describe(out: Any, flags: dict[str, Flag], command: Callable[[bool, dict[str, Flag], Observer], _command.Outcome]) -> str:

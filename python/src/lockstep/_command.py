@@ -11,11 +11,13 @@ import termios
 import time
 import tty
 import zlib
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn, TextIO
+
+from lockstep._errors import Refused
 
 EXECUTABLE = Path(__file__).parent / "bin" / "lockstep"
 # The command writes this before it draws its bar again, or prints a line in its place.
@@ -134,6 +136,39 @@ def run(arguments: Sequence[str], show_progress: bool, given: str | None = None)
             _end(process)
         stdout.seek(0)
         return Outcome(process.returncode, stdout.read().decode(errors="replace"), "\n".join(progress.lines))
+
+
+@contextmanager
+def temporary_location(arguments: Sequence[str]) -> Iterator[str]:
+    """Gives the URL of an output location. The command removes it afterwards, even if this process is killed."""
+    lifeline, held = _lifeline()
+    with open(held, "wb", buffering=0) as holding, tempfile.TemporaryFile() as stderr:
+        with open(lifeline, "rb"):
+            process = subprocess.Popen(
+                ["lockstep", "hold-place", *arguments],
+                executable=EXECUTABLE,
+                env=_environment() | {"LOCKSTEP_LIFELINE": str(lifeline)},
+                pass_fds=[lifeline],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=stderr,
+                start_new_session=True,
+            )
+        try:
+            assert process.stdout
+            with process.stdout:
+                url = os.fsdecode(process.stdout.read())
+            if url:
+                yield url
+        finally:
+            holding.close()
+            process.terminate()  # A child that was forked meanwhile would keep the lifeline open.
+            process.wait()
+        stderr.seek(0)
+        said = stderr.read().decode(errors="replace")
+        if not url:
+            raise Refused(said.removeprefix("lockstep: ").strip())
+        sys.stderr.write(said)
 
 
 def _lifeline() -> tuple[int, int]:
