@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"internal/engine"},
 	{"internal/data/table"},
 	{"internal/data/listing", "internal/data/annotation"},
-	{"internal/data/hive", "internal/data/fit", "internal/data/arrow", "internal/data/huge"},
+	{"internal/data/hive", "internal/data/fit", "internal/data/arrow"},
 	{"internal/data/parquet"},
 	{"internal/data/columnar", "internal/data/rare", "internal/data/julian"},
 	{"lab"},

@@ -8,7 +8,8 @@
 //
 //	Scatter            batches -> one frame of rows for each destination
 //	Batch.AppendFrame  frames of rows -> a batch
-//	RowStore           batches -> rows to be fetched at random
+//	RowPacker          batches -> packed batches, in which a row is one value, by a Layout of learnt Codes
+//	RowStore           either -> rows to be fetched at random
 //	Picker             those that are wanted again and again -> dictionary vectors
 //	Column.Gather      chosen rows of one batch -> another
 //	Unite, Conversion  batches of files that differ -> batches of one table

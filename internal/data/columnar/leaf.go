@@ -44,7 +44,8 @@ type Leaf struct {
 	UTC            bool  // of a Time or Timestamp
 	Zoned          bool  // it is UTC by the newer kind of annotation. Readers take one with only the older kind to have no zone
 
-	steps []pathStep // one for each name in Path
+	steps    []pathStep // one for each name in Path
+	isRecord bool       // its values are rows that a Layout has packed
 }
 
 // A null takes a whole slot, so a damaged width could take all memory.

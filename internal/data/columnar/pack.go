@@ -13,7 +13,7 @@ import (
 )
 
 // A general compressor finds little in a few hundred rows, so a compressed
-// block treats each column by itself.
+// block treats each column by itself. Records have been made small already, and are left as they are.
 //
 //	packed:  uvarint rows, then each column, then any number of zeros
 //	column:  if repeated: uvarint slots, numbers (repetition levels)
@@ -92,7 +92,7 @@ func (p *Packer) column(c *Column) {
 // index reports whether a dictionary pays, and if so has filled it.
 func (p *Packer) index(values *Column) bool {
 	n, d := values.Slots(), &p.encoder
-	if n == 0 || values.Leaf.Width == 1 {
+	if n == 0 || values.Leaf.Width == 1 || values.Leaf.isRecord {
 		return false
 	}
 	d.dictionary.table, d.Limits = d.dictionary.table[:0], DictionaryLimits{Entries: CachedEntries, Bytes: CachedBytes}
@@ -118,7 +118,7 @@ func (p *Packer) values(c *Column) {
 		fallthrough
 	default:
 		data := c.SlotData(0, n)
-		if len(data) >= 256 {
+		if len(data) >= 256 && !c.Leaf.isRecord {
 			p.compacted = codec.Compress(format.Zstd, p.compacted[:0], data)
 			if len(p.compacted) < len(data) {
 				p.block = append(binary.AppendUvarint(p.block, uint64(len(p.compacted))), p.compacted...)

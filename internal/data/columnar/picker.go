@@ -69,7 +69,7 @@ func (p *Picker) Pick(dst []Column, rows []int32, companions []Companion, places
 	if before == 0 {
 		p.begin(dst, companions)
 	}
-	p.store.gatherCells(func(cell int) *Column { return &p.columns[cell].Entries }, fresh)
+	p.store.gatherFlat(func(column int) *Column { return &p.columns[column].Entries }, fresh)
 	p.store.gatherRepeated(dst, rows)
 	for i := range dst {
 		if dst[i].Leaf.MaxRep == 0 {

@@ -46,7 +46,8 @@ type Table struct {
 	// Sketched says that Sketch has made up most of its Files.
 	Sketched bool
 
-	guessed []string // the partition columns whose types follow from their values alone
+	sample  *columnar.Batch // of the rows that Peek has read
+	guessed []string        // the partition columns whose types follow from their values alone
 }
 
 // DataFile is a file of a table.

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/huge"
+	"lockstep/internal/data/columnar/huge"
 	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 	"lockstep/store"

@@ -31,7 +31,7 @@ func (t *Table) Peek(ctx context.Context) error {
 		chosen = []DataFile{chosen[0], chosen[len(chosen)-1]}
 	}
 	sizes, columns, unique := make([]int, len(chosen)), make([]string, len(chosen)), make([][]int, len(chosen))
-	views := make([]*parquet.View, len(chosen))
+	views, heads := make([]*parquet.View, len(chosen)), make([]*columnar.Batch, len(chosen))
 	var reads errgroup.Group
 	for n, part := range chosen {
 		reads.Go(func() (err error) {
@@ -40,7 +40,7 @@ func (t *Table) Peek(ctx context.Context) error {
 			}
 			b, err := firstRows(ctx, views[n], part)
 			if err == nil {
-				sizes[n], columns[n], unique[n] = medianRow(b), sortedBy(t.Schema, b), t.uniqueStrings(b)
+				heads[n], sizes[n], columns[n], unique[n] = b, medianRow(b), sortedBy(t.Schema, b), t.uniqueStrings(b)
 			}
 			return err
 		})
@@ -48,6 +48,7 @@ func (t *Table) Peek(ctx context.Context) error {
 	if err := reads.Wait(); err != nil {
 		return err
 	}
+	t.sample = thinned(t.Schema, heads)
 	t.Bytes, t.SortedBy = max(t.Bytes, float64(slices.Min(sizes))*float64(t.Rows)), cmp.Or(columns...)
 	t.Unique = slices.DeleteFunc(slices.Clone(unique[0]), func(field int) bool { return !slices.Contains(unique[len(unique)-1], field) })
 	t.Unique, t.Prose = t.stillUnique(ctx, chosen, views, t.Unique)
@@ -58,6 +59,33 @@ func (t *Table) Peek(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// thinned returns as many rows of some batches as are worth learning from.
+func thinned(schema *columnar.Schema, batches []*columnar.Batch) *columnar.Batch {
+	const mostRows, mostCells, mostBytes = 4096, 1 << 16, 1 << 20
+	sample := columnar.NewBatch(schema)
+	for _, b := range batches {
+		wanted := min(mostRows, mostCells/len(schema.Leaves), mostBytes*b.Rows()/(b.Size()+1)) / len(batches)
+		rows := make([]int32, min(wanted, b.Rows()))
+		for i := range rows {
+			rows[i] = int32(i * b.Rows() / len(rows))
+		}
+		sample.Gather(b, rows)
+	}
+	return sample
+}
+
+// Codes returns one for each leaf of a field, or none if what Peek has read says too little about the other rows.
+func (t *Table) Codes(field int) (codes []columnar.Code) {
+	f := &t.Schema.Fields[field]
+	if t.sample == nil || !f.Nested && t.Clustered(field) {
+		return nil
+	}
+	for i := f.First; i < f.End; i++ {
+		codes = append(codes, columnar.Learn(&t.sample.Columns[i]))
+	}
+	return codes
 }
 
 // openHead opens a file. A first row group that firstRows would fetch whole is kept, so that stillUnique need not wait for it again.

@@ -18,7 +18,6 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/huge"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op/pair"
@@ -31,7 +30,7 @@ import (
 // A Set says how a set's rows are held.
 type Set struct {
 	*shuffle.Set
-	// Held are the fields that are kept beside the keys.
+	// Held are the fields that are kept beside the keys. The Layout is theirs, unless the set is Placed.
 	Held []int
 	// Padded says that a table needs pair.Partners.Padding.
 	Padded bool
@@ -105,16 +104,9 @@ func newTable(s *Set, buckets split.BucketSpan, expected, room float64) *Table {
 	if bytes > most*2/3 {
 		bytes = max(bytes, most)
 	}
-	var columns []int
-	if len(s.Held) > 0 {
-		columns = s.Schema.LeavesOf(s.Held)
-	} else {
-		bytes = 0 // Go's limit counts it, touched or not.
-	}
-	t := &Table{set: s, buckets: buckets, Keys: index.NewSet(rows), keyOf: make([]int32, 0, rows), batch: columnar.NewBatch(s.PieceSchema())}
-	t.Rows = columnar.NewRowStore(s.Schema, columns, huge.Make[byte](0, bytes))
-	t.Rows.Limit(most)
-	t.Rows.Expect(rows)
+	t := &Table{set: s, buckets: buckets, Keys: index.NewSet(rows), keyOf: make([]int32, 0, rows), batch: s.NewBatch()}
+	t.Rows = columnar.NewRowStore(s.Layout)
+	t.Rows.Expect(rows+1, bytes, most)
 	return t
 }
 
@@ -144,7 +136,7 @@ func (t *Table) add(from origin, piece []byte, r *room) error {
 		return fmt.Errorf("reading the rows of bucket %d: %w", t.buckets.From, err)
 	}
 	if !t.set.Placed {
-		t.set.Format.Read(t.batch, &t.batchKeys)
+		t.set.ReadKeys(t.batch, &t.batchKeys)
 	}
 	footprint := int64(plan.Footprint(float64(t.batch.Rows()), float64(t.batch.Size())))
 	if slices.ContainsFunc(t.set.Format.Fields, func(field int) bool { return slices.Contains(t.set.Held, field) }) {
@@ -170,7 +162,10 @@ func (t *Table) add(from origin, piece []byte, r *room) error {
 	if t.set.Combines {
 		t.counts = append(t.counts, columnar.Values[int64](&t.batch.Columns[len(t.batch.Columns)-1])...)
 	}
-	return lockstep.Fatal(t.Append(t.batch))
+	if err := t.AppendPacked(t.batch); err != nil {
+		return fmt.Errorf("reading the rows of bucket %d: %w", t.buckets.From, err)
+	}
+	return nil
 }
 
 // group groups the rows of a complete table by key.
@@ -222,7 +217,7 @@ func (t *Table) keysByRow() []int32 {
 // AnyExceeds reports whether the rows of one of some keys have more than so many bytes.
 func (t *Table) AnyExceeds(numbers []int32, bytes int) bool {
 	return t.Rows.Size() > bytes && slices.ContainsFunc(numbers, func(number int32) bool {
-		return number != index.None && len(t.Groups.Rows(number))*t.Widest > bytes && t.Rows.SizeOf(t.Groups.Rows(number)) > bytes
+		return number != index.None && len(t.Groups.Rows(number))*t.Widest > bytes && t.Rows.Packed().SizeOf(t.Groups.Rows(number)) > bytes
 	})
 }
 

@@ -62,7 +62,7 @@ func (t *Table) weigh() keyWeights {
 	keyBytes := t.Keys.Keys.Size() / max(t.Rows.Rows(), 1)
 	for row, number := range t.keysByRow() {
 		if number != index.None {
-			weights.add(t.Keys.Keys.Hashes[number], plan.Footprint(1, float64(t.Rows.RowSize(row)+keyBytes)))
+			weights.add(t.Keys.Keys.Hashes[number], plan.Footprint(1, float64(t.Rows.Packed().RowSize(row)+keyBytes)))
 		}
 	}
 	return weights

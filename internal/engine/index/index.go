@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"lockstep/internal/data/huge"
+	"lockstep/internal/data/columnar/huge"
 	"lockstep/internal/engine/key"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"lockstep/internal/data/huge"
+	"lockstep/internal/data/columnar/huge"
 )
 
 // A cell is a key that is not a word. Its last byte is the key's length, and those before are the key, padded with zeros. So most

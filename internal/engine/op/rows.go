@@ -173,6 +173,11 @@ func Keep(scratch, src *columnar.Batch, rows []int32) *columnar.Batch {
 	if len(rows) == src.Rows() {
 		return src
 	}
+	return Take(scratch, src, rows)
+}
+
+// Take returns any rows of src, in scratch.
+func Take(scratch, src *columnar.Batch, rows []int32) *columnar.Batch {
 	for i := range mem.Resize(&scratch.Columns, len(src.Columns)) {
 		scratch.Columns[i].Reset(src.Columns[i].Leaf)
 	}

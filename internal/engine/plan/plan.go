@@ -4,6 +4,7 @@
 package plan
 
 import (
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/skew"
@@ -63,6 +64,8 @@ type Set struct {
 	Combines bool `json:",omitempty"`
 	// Held is the fields that a saved set keeps of each row, and so those that a Lookup or a Load gets from it.
 	Held []int `json:",omitempty"`
+	// Codes say how each leaf of those is packed, if there are any. What is saved cannot be read without them.
+	Codes []columnar.Code `json:",omitempty"`
 	// Rows and RowBytes are estimates, of all its rows and of one in memory.
 	Rows, RowBytes float64
 }

@@ -84,7 +84,7 @@ func (p *step) query() plan.Query {
 func (p *step) ownSet() plan.Set {
 	set := p.spec.Sets[flow.Own].Set
 	set.Name, set.Buckets, set.Saved, set.Grids = -1-p.Progress.Epoch, p.Progress.Set.Buckets, true, p.Grids
-	set.Combines, set.Rows, set.RowBytes = p.Combines, p.Held, p.Sides[skew.Build].RowBytes
+	set.Combines, set.Codes, set.Rows, set.RowBytes = p.Combines, p.Codes, p.Held, p.Sides[skew.Build].RowBytes
 	return set
 }
 

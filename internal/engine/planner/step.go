@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/cardinality"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
@@ -32,6 +33,8 @@ type step struct {
 	// Combines says that a rank sends one row for each build key that it reads, with a count of the
 	// rows that it stands for. That is all that a semi or anti join needs of its right table.
 	Combines bool
+	// Codes are as in a plan.Set. They never change, since saved rows depend on them.
+	Codes []columnar.Code
 	// Held is about how many build rows all ranks will hold, and Fullest the largest part of them that one does.
 	Held, Fullest float64
 	// Outgrown is as in a plan.Budget.
@@ -177,6 +180,7 @@ func (p *step) begin(expected *cardinality.Estimate) {
 	if p.Combines = s.Sets[flow.Own].Combines && (build.Pilot.repeats() || build.Pilot.Rows == 0); p.Combines && build.Pilot.Rows > 0 {
 		p.Held = min(p.Held, ranks*build.Pilot.mostDistinct(float64(build.Rows)/ranks))
 	}
+	p.Codes = p.codes()
 	decides := s.Load != nil || s.Tally[skew.Build].Any()
 	p.Progress.Shape = schedule.Shape{NoDeciding: !decides, Uncounted: [2]bool{!p.joins() || !decides || !isBare(s.Build), !p.joins() || !isBare(s.Probe)}}
 	p.attend()

@@ -29,6 +29,8 @@ type Table struct {
 	SortedBy string
 	Unique   []int
 	Prose    []int `json:",omitempty"`
+	// Codes has, for the fields that were asked about, what table.Table.Codes has returned.
+	Codes map[int][]columnar.Code
 
 	// These last only until the next plan is made.
 	name    string
@@ -114,6 +116,16 @@ func (t *Table) clustered(field int) bool {
 		t.Clustered[field] = t.in.Clustered(field)
 	}
 	return t.Clustered[field]
+}
+
+func (t *Table) codes(field int) []columnar.Code {
+	if _, known := t.Codes[field]; !known && t.in != nil && t.peeked {
+		if t.Codes == nil {
+			t.Codes = map[int][]columnar.Code{}
+		}
+		t.Codes[field] = t.in.Codes(field)
+	}
+	return t.Codes[field]
 }
 
 // prefetches reports whether its pieces are fetched whole. They are not if that would fetch other

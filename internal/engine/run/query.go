@@ -111,7 +111,18 @@ func (s *rankRound) openSet(id plan.SetID) (err error) {
 		return err
 	}
 	set.Format = key.Of(set.Schema, p.Key, against, against.LeavesOf(nil), s.Query.Seed) // Keys are flat.
-	return nil
+	if id == flow.Passing {
+		return nil
+	}
+	var held []int
+	if len(p.Held) > 0 {
+		held = set.Schema.LeavesOf(p.Held)
+	}
+	layout, err := columnar.NewLayout(set.Schema, held, p.Codes)
+	if err == nil {
+		set.Pack(layout)
+	}
+	return err
 }
 
 func (s *rankRound) openStage(p *plan.Stage) (_ *planned, err error) {

@@ -4,8 +4,8 @@ import (
 	"math/bits"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/huge"
 	"lockstep/internal/data/columnar/mem"
-	"lockstep/internal/data/huge"
 	"lockstep/internal/engine/key"
 )
 

@@ -16,7 +16,6 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
-	"lockstep/internal/data/huge"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
@@ -98,9 +97,8 @@ func newBuilder(schema, against *columnar.Schema, set *plan.Set, room int64) *bu
 	// Memory that is never touched costs nothing, whereas growing copies.
 	const margin = 1.25
 	expected := min(margin*set.Rows, float64(room)/plan.Footprint(1, set.RowBytes))
-	t.partners.Rows = columnar.NewRowStore(schema, columns, huge.Make[byte](0, int(expected*set.RowBytes)))
-	t.partners.Rows.Limit(int(room / 2))
-	t.partners.Rows.Expect(int(expected))
+	t.partners.Rows = columnar.NewRowStore(columnar.PlainLayout(schema, columns))
+	t.partners.Rows.Expect(int(expected), int(expected*set.RowBytes), int(room/2))
 	for part := range set.Key {
 		if b.format.IsWord(part) {
 			b.words[part] = make([]uint64, 0, int(expected))
@@ -157,8 +155,8 @@ func (b *builder) add(in op.Batch) error {
 // weigh sets the size to what it would be with some more rows.
 func (b *builder) weigh(rows, bytes int) {
 	held := b.partners.Rows
-	b.size = int64(plan.Footprint(float64(held.Rows()+rows), float64(held.Size()-columnar.OffsetSize*held.Rows()+bytes)))
-	if b.size += int64(columnar.OffsetSize * (held.Rows() + rows)); b.keys != nil {
+	b.size = int64(plan.Footprint(float64(held.Rows()+rows), float64(held.Size()+bytes)))
+	if b.keys != nil {
 		b.size += int64(b.keys.Keys.Size())
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/huge"
 	"lockstep/internal/data/columnar/mem"
-	"lockstep/internal/data/huge"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/index"
 )

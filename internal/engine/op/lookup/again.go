@@ -37,7 +37,7 @@ func (w *wave) recall(ctx context.Context) error {
 		most := w.page/(last.answers.Widest+1) + 1
 		for rows := range slices.Chunk(p.Rows, most) {
 			w.batch.Reset()
-			last.answers.Rows.Gather(w.batch.Columns, rows)
+			last.answers.Rows.GatherPacked(w.batch.Columns, rows)
 			for range rows {
 				columnar.AppendValue(&w.batch.Columns[len(w.batch.Columns)-1], int32(0))
 			}

@@ -65,9 +65,8 @@ func (c *Config) needsRows() bool { return c.Plan.Pairs || c.Plan.Condition != n
 // A Lookup is both sides of one: an op.Operator for the rank's own rows, and a server for everybody's.
 type Lookup struct {
 	Config
-	ctx     context.Context  // of the round
-	schema  *columnar.Schema // of an answer
-	rangeOf []int32          // by bucket: an index into the layout's ranges
+	ctx     context.Context // of the round
+	rangeOf []int32         // by bucket: an index into the layout's ranges
 	link    int
 	// flags says that some of the set's buckets are undecided.
 	flags bool
@@ -107,18 +106,14 @@ func (e *Error) Unwrap() error { return e.error }
 func New(ctx context.Context, c Config) *Lookup {
 	// Each range has one request under way. Smaller pages would cost more than they carry.
 	const smallestPage, mostMessages = 4 * plan.KiB, 4
-	layout, set := c.Buckets.Layout, c.Buckets.Set
+	layout := c.Buckets.Layout
 	l := &Lookup{
 		Config: c, ctx: ctx, answerers: make(chan *answerer, c.Answerers),
-		schema: columnar.Flat(columnar.Spec{Name: "place", Kind: columnar.Int, Width: placeBytes}),
-		page:   min(max(2*c.Sizes.Pending/len(layout.Ranges), smallestPage), mostMessages*c.Sizes.Message),
+		page: min(max(2*c.Sizes.Pending/len(layout.Ranges), smallestPage), mostMessages*c.Sizes.Message),
 	}
-	if c.needsRows() {
-		l.schema = set.Schema.Select(set.Held...).Concat(l.schema)
-	}
-	l.batch = columnar.NewBatch(l.schema)
+	l.batch = c.newAnswers()
 	for range c.Answerers {
-		l.answerers <- &answerer{batch: columnar.NewBatch(l.schema)}
+		l.answerers <- &answerer{batch: c.newAnswers()}
 	}
 	var undecided plan.Ranges
 	for i, r := range layout.Ranges {
@@ -204,9 +199,9 @@ func (l *Lookup) ask(ctx context.Context, streams []*stream) error {
 // keyAnswerBytes is about the size of one key's answer.
 func (l *Lookup) keyAnswerBytes() float64 {
 	if l.needsRows() {
-		return l.Buckets.Set.RowBytes + placeBytes
+		return l.Buckets.Set.RowBytes + stepBytes
 	}
-	return placeBytes
+	return stepBytes
 }
 
 // merges reports whether a wave's answers should be small enough to merge. A corner holds as many as an asker does, so they must leave it room.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/op/shuffle"
@@ -85,11 +86,24 @@ func (q *request) unmarshal(data []byte) error {
 	return nil
 }
 
-// A reply is a frame of rows, a trailer, and a byte of that one's length. Each row has the fields that the set holds, and the place of
-// its key in the request. A lookup that gives no pairs needs only the place, and only once for each key.
+// A reply is a frame of rows, a trailer, and a byte of that one's length. Each row is packed as the set holds it, and has a step: how far
+// its key is from the last row's in the request. A lookup that gives no pairs needs only the step, and only once for each key.
 type reply struct {
 	frame []byte
 	trailer
+}
+
+// stepBytes is the size of a step.
+const stepBytes = 4
+
+var steps = columnar.Flat(columnar.Spec{Name: "step", Kind: columnar.Int, Width: stepBytes})
+
+// newAnswers returns a batch for the rows of replies.
+func (c *Config) newAnswers() *columnar.Batch {
+	if c.needsRows() {
+		return c.Buckets.Set.Layout.NewBatch(&steps.Leaves[0])
+	}
+	return columnar.NewBatch(steps)
 }
 
 type trailer struct {

@@ -28,7 +28,7 @@ func swapKeys(q *request) {
 
 // dropRow takes the last row out of a reply that has only places.
 func dropRow(r *reply) {
-	b := columnar.NewBatch(columnar.Flat(columnar.Spec{Name: "place", Kind: columnar.Int, Width: placeBytes}))
+	b := columnar.NewBatch(columnar.Flat(columnar.Spec{Name: "place", Kind: columnar.Int, Width: stepBytes}))
 	if b.AppendFrame(r.frame) == nil && b.Rows() > 0 {
 		r.frame = b.Frame(nil, 0, b.Rows()-1)
 	}
@@ -77,7 +77,7 @@ func TestAWaveJoinsNoRowUnlessEachKeyGotItsOwnAnswerOnce(t *testing.T) {
 }
 
 func TestAReplyThatNamesAKeyWhichWasNotAskedForIsRefused(t *testing.T) {
-	b := columnar.NewBatch(columnar.Flat(columnar.Spec{Name: "place", Kind: columnar.Int, Width: placeBytes}))
+	b := columnar.NewBatch(columnar.Flat(columnar.Spec{Name: "place", Kind: columnar.Int, Width: stepBytes}))
 	columnar.AppendValue(&b.Columns[0], int32(1))
 	frame := b.Frame(nil, 0, 1)
 	w := wave{Lookup: &Lookup{Config: Config{Plan: &plan.Lookup{}}, batch: b}}

@@ -111,10 +111,11 @@ func (a *answerer) page(last trailer) (r reply) {
 		return r
 	}
 	if a.batch.Reset(); a.pairs {
-		a.table.Rows.Gather(a.batch.Columns, found.Rows[:n])
+		a.table.Rows.GatherPacked(a.batch.Columns, found.Rows[:n])
 	}
-	for _, place := range found.Places[:n] {
-		columnar.AppendValue(&a.batch.Columns[len(a.batch.Columns)-1], place)
+	steps, before := mem.View[int32](mem.Extend(&a.batch.Columns[len(a.batch.Columns)-1].Data, n*stepBytes)), int32(0)
+	for i, place := range found.Places[:n] {
+		steps[i], before = place-before, place
 	}
 	r.frame = a.packer.Frame(a.batch, a.compress)
 	return r
@@ -162,16 +163,13 @@ func (a *answerer) skipped(last trailer, place int32) (rows int32) {
 	return rows
 }
 
-// placeBytes is the size of the column that says which key a row answers.
-const placeBytes = 4
-
 // rowBytes returns the size of a row in an answer, and whether all are close enough to that. Measuring each waits for memory.
 func (a *answerer) rowBytes() (mean int, alike bool) {
 	if !a.pairs {
-		return placeBytes, true
+		return stepBytes, true
 	}
-	mean = a.table.Rows.Size()/max(a.table.Rows.Rows(), 1) + placeBytes
-	return mean, a.table.Widest <= 4*mean
+	mean = a.table.Rows.Size()/max(a.table.Rows.Rows(), 1) + stepBytes
+	return mean, a.table.Widest-a.table.Rows.Growth() <= 4*mean
 }
 
 // most returns how many rows a page may have.
@@ -215,7 +213,7 @@ func (a *answerer) fit(rows []int32) (n, size int) {
 		return len(rows), len(rows) * mean
 	}
 	for ; n < len(rows) && size < int(a.request.Limit); n++ {
-		size += a.table.Rows.RowSize(int(rows[n]))
+		size += a.table.Rows.Packed().RowSize(int(rows[n]))
 	}
 	return n, max(size, n*mean)
 }

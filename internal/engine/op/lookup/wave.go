@@ -8,7 +8,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
-	"lockstep/internal/data/huge"
+	"lockstep/internal/data/columnar/huge"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/memory"
@@ -115,10 +115,9 @@ func (w *wave) expectAnswers() {
 	if w.answerOf = make([]int32, 0, distinct+1); !w.needsRows() {
 		return
 	}
-	room := huge.Make[byte](0, min(int(margin*float64(distinct)*w.Buckets.Set.RowBytes), limit))
-	w.answers = &pair.Partners{Rows: columnar.NewRowStore(w.schema, w.schema.LeavesOf(nil)[:len(w.schema.Leaves)-1], room), Padding: int32(distinct)}
-	w.answers.Rows.Limit(limit)
-	w.answers.Rows.Expect(distinct + 1)
+	set := w.Buckets.Set
+	w.answers = &pair.Partners{Rows: columnar.NewRowStore(set.Layout), Padding: int32(distinct)}
+	w.answers.Rows.Expect(distinct+1, min(int(margin*float64(distinct)*set.RowBytes), limit), limit)
 }
 
 // answered returns how many answers the wave holds.
@@ -142,8 +141,9 @@ func (w *wave) collect(ctx context.Context, numbers []int32, r reply) error {
 		return lockstep.Fatal(errNotOnce)
 	}
 	w.receipts.add(r.Receipt, w.answered())
-	for _, place := range columnar.Values[int32](&batch.Columns[len(batch.Columns)-1]) {
-		if uint(place) >= uint(len(numbers)) {
+	place := 0
+	for _, step := range columnar.Values[int32](&batch.Columns[len(batch.Columns)-1]) {
+		if place += int(step); uint(place) >= uint(len(numbers)) {
 			return lockstep.Fatal(errOtherAnswers)
 		}
 		w.answerOf = append(w.answerOf, numbers[place])
@@ -157,12 +157,15 @@ func (w *wave) collect(ctx context.Context, numbers []int32, r reply) error {
 // appendBatch adds the batch's rows to the answers. Replies come in any order, but only their sum is tested, so a replacement decides the same.
 func (w *wave) appendBatch(ctx context.Context) error {
 	batch := w.batch
-	const perAnswer = 24 // for its key, and its places in the store and in a group. Each column may add a byte for NULL.
-	w.answerBytes += batch.Size() + batch.Rows()*(perAnswer+len(batch.Columns)-placeBytes)
+	const perAnswer = 24 // for its key, and its place in a group. Each column may add a byte for NULL.
+	w.answerBytes += batch.Size() + batch.Rows()*(perAnswer+len(batch.Columns)-stepBytes)
 	if err := w.hold(ctx, w.keys.Size()+w.answerBytes); err != nil {
 		return err
 	}
-	return lockstep.Fatal(w.answers.Append(batch))
+	if err := w.answers.AppendPacked(batch); err != nil {
+		return fmt.Errorf("reading a lookup's answers: %w", err)
+	}
+	return nil
 }
 
 // group groups all answers by key, and proves that each key has its own.
@@ -170,7 +173,7 @@ func (w *wave) group() error {
 	distinct := len(w.keys.Hashes)
 	if w.Plan.Pairs && w.Plan.Alone.Any() {
 		w.answerOf = append(w.answerOf, w.answers.Padding)
-		if err := w.answers.Append(pair.NullRow(w.schema)); err != nil {
+		if err := w.answers.Append(pair.NullRow(w.Buckets.Set.Schema)); err != nil {
 			return lockstep.Fatal(err)
 		}
 	}

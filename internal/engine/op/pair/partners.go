@@ -28,9 +28,18 @@ type Partners struct {
 func (p *Partners) paddingRow() int32 { return p.Groups.Rows(p.Padding)[0] }
 
 // Append adds some rows.
-func (p *Partners) Append(b *columnar.Batch) error {
-	p.Widest = max(p.Widest, b.Widest())
-	return p.Rows.Append(b)
+func (p *Partners) Append(b *columnar.Batch) error { return p.add(b, p.Rows.Append) }
+
+// AppendPacked is Append for rows that another rank has packed.
+func (p *Partners) AppendPacked(b *columnar.Batch) error { return p.add(b, p.Rows.AppendPacked) }
+
+func (p *Partners) add(b *columnar.Batch, add func(*columnar.Batch) error) error {
+	first := p.Rows.Rows()
+	err := add(b)
+	if err == nil {
+		p.Widest = max(p.Widest, p.Rows.WidestFrom(first))
+	}
+	return err
 }
 
 // NullRow returns a batch of one row in which every field is NULL.

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/key"
+	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/skew"
 )
@@ -28,14 +29,77 @@ type Set struct {
 	KeepsNull bool
 	// Combines says that a morsel gives one row for each key. A last column has how many it stands for.
 	Combines bool
+
+	// Layout is nil unless Pack has been called.
+	Layout *columnar.Layout
+	// loose are the key's columns that follow the packed ones in a piece, and keyAt is where a piece has each that keyFormat reads.
+	loose, keyAt []int
+	keyFormat    *key.Format
 }
 
-// PieceSchema is that of the rows in pieces.
-func (s *Set) PieceSchema() *columnar.Schema {
-	if s.Combines {
-		return s.Schema.Concat(countColumn)
+// Pack has rows packed where they are read, for a set whose buckets are held. A piece then has a
+// packed batch, and the key's columns that this lacks. It leaves out the fields that are neither.
+func (s *Set) Pack(l *columnar.Layout) {
+	s.Layout, s.keyFormat = l, s.Format.KeysOnly()
+	for _, field := range s.Format.Fields {
+		column := s.Schema.Fields[field].First
+		at, ok := l.Apart(column)
+		if !ok {
+			at, s.loose = l.Columns()+len(s.loose), append(s.loose, column)
+		}
+		s.keyAt = append(s.keyAt, at)
 	}
-	return s.Schema
+}
+
+// NewBatch returns one for the rows in pieces.
+func (s *Set) NewBatch() *columnar.Batch {
+	var b *columnar.Batch
+	if s.Layout == nil {
+		b = columnar.NewBatch(s.Schema)
+	} else {
+		b = s.Layout.NewBatch()
+	}
+	for _, column := range s.loose {
+		mem.Extend(&b.Columns, 1)[0].Reset(&s.Schema.Leaves[column])
+	}
+	if s.Combines {
+		b.Columns = append(b.Columns, columnar.NewBatch(countColumn).Columns...)
+	}
+	return b
+}
+
+// ReadKeys replaces keys with those of the rows of a piece.
+func (s *Set) ReadKeys(b *columnar.Batch, keys *key.Keys) {
+	if s.Layout == nil {
+		s.Format.Read(b, keys)
+	} else {
+		s.keyFormat.Read(op.Choose(new(columnar.Batch), b, s.keyAt), keys)
+	}
+}
+
+// A Packer turns a set's rows into those of its pieces. The zero value is ready, for one set.
+type Packer struct {
+	rows   columnar.RowPacker
+	packed *columnar.Batch
+	all    columnar.Batch
+}
+
+// Pack returns b's rows as pieces have them, in memory that it shares with b and uses again.
+func (p *Packer) Pack(s *Set, b *columnar.Batch) (*columnar.Batch, error) {
+	if s.Layout == nil {
+		return b, nil
+	}
+	if p.packed == nil {
+		p.packed = s.Layout.NewBatch()
+	}
+	p.packed.Reset()
+	err := p.rows.Pack(s.Layout, p.packed.Columns, b)
+	p.all.Columns = append(p.all.Columns[:0], p.packed.Columns...)
+	for _, column := range s.loose {
+		p.all.Columns = append(p.all.Columns, b.Columns[column])
+	}
+	p.all.Columns = append(p.all.Columns, b.Columns[len(s.Schema.Leaves):]...)
+	return &p.all, lockstep.Fatal(err)
 }
 
 // BucketOf returns which of its partition's buckets has a key. The first also has the rows without one.
@@ -71,7 +135,7 @@ func (s *Set) Split(piece []byte, bare *key.Keys) (frame []byte, err error) {
 	return piece[:start], s.Format.Unmarshal(piece[start:end], bare)
 }
 
-// Decode replaces rows, which have the PieceSchema, and bare with those of a piece.
+// Decode replaces rows, which are from NewBatch, and bare with those of a piece.
 func (s *Set) Decode(piece []byte, rows *columnar.Batch, bare *key.Keys) error {
 	rows.Reset()
 	frame, err := s.Split(piece, bare)
@@ -150,7 +214,7 @@ type Cutter struct {
 
 // NewCutter returns one whose pieces have about so many bytes at most.
 func (s *Set) NewCutter(pieceBytes int) *Cutter {
-	return &Cutter{set: s, outbox: newOutbox(place.Cut, pieceBytes), batch: columnar.NewBatch(s.PieceSchema())}
+	return &Cutter{set: s, outbox: newOutbox(place.Cut, pieceBytes), batch: s.NewBatch()}
 }
 
 // Add adds a copy of a piece's rows and keys.
@@ -171,7 +235,7 @@ func (c *Cutter) AddRows(b *columnar.Batch) {
 	if b.Rows() == 0 {
 		return
 	}
-	c.set.Format.Read(b, &c.keys)
+	c.set.ReadKeys(b, &c.keys)
 	to := mem.Resize(&c.to, b.Rows())
 	for row, hash := range c.keys.Hashes {
 		if c.keys.Null[row] {

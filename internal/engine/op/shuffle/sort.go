@@ -65,6 +65,8 @@ type sorter struct {
 	owners, doubtful []int32
 	rows, to         []int32 // on their way to the outbox
 	copied           int     // bytes of those that are copies
+	routed           columnar.Batch
+	packer           Packer
 }
 
 // sortMorsels reads some morsels in order. Meanwhile unload must empty each load, which takes as long if it compresses.
@@ -302,7 +304,15 @@ func (s *sorter) copyOut(ctx context.Context, b *columnar.Batch, row int32, targ
 }
 
 func (s *sorter) flush(ctx context.Context, b *columnar.Batch) error {
-	s.outbox.rows.Add(b, s.rows, s.to)
+	rows := s.rows
+	if s.Layout != nil && !slices.Equal(rows, expr.All(b.Rows())) { // A filter may have left few to pack.
+		b, rows = op.Take(&s.routed, b, rows), expr.All(len(rows))
+	}
+	b, err := s.packer.Pack(s.Set, b)
+	if err != nil {
+		return err
+	}
+	s.outbox.rows.Add(b, rows, s.to)
 	s.rows, s.to, s.copied = s.rows[:0], s.to[:0], 0
 	return s.handOverIfFull(ctx)
 }

@@ -78,7 +78,7 @@ type pile struct {
 
 // newPile returns one that holds the first columns of batches, which are those of a schema.
 func newPile(k *keyer, held *columnar.Schema, z *plan.Sizes) *pile {
-	return &pile{sizes: z, keyer: k, rows: columnar.NewRowStore(held, held.LeavesOf(nil), nil), scratch: columnar.NewBatch(held)}
+	return &pile{sizes: z, keyer: k, rows: columnar.NewRowStore(columnar.PlainLayout(held, held.LeavesOf(nil))), scratch: columnar.NewBatch(held)}
 }
 
 func (p *pile) Take(in op.Batch, rows []int32) error {

@@ -17,7 +17,7 @@ const pageBytes = 2 << 20
 func Make[T any](length, capacity int) (s []T) {
 	size := capacity * int(unsafe.Sizeof(*new(T)))
 	switch any(s).(type) {
-	case []byte, []int32, []uint64:
+	case []byte, []int, []int32, []uint64:
 		if length == 0 {
 			s = mem.View[T](mem.Fresh(size))[:0]
 		}

@@ -1,0 +1,29 @@
+package mem
+
+import "unsafe"
+
+// Most of the time of a random access goes in waiting for memory. A loop that only asks for the places has many under way at once.
+
+// Prefetch begins to bring s[i] to the cache, for each of some indexes. Those that are not in s do no harm.
+func Prefetch[T any](s []T, indexes []int32) {
+	if len(s) > 0 {
+		prefetch32(unsafe.Pointer(&s[0]), uintptr(len(s)), unsafe.Sizeof(s[0]), indexes)
+	}
+}
+
+// PrefetchBytes is Prefetch for places in bytes.
+func PrefetchBytes(data []byte, places []int) {
+	if len(data) > 0 {
+		prefetch64(unsafe.Pointer(&data[0]), uintptr(len(data)), places)
+	}
+}
+
+// touch stands in for the processor's instruction. The result is only there so that the loads are not optimised away.
+//
+//go:noinline
+func touch[I int32 | int](base unsafe.Pointer, n, size uintptr, indexes []I) (sum byte) {
+	for _, i := range indexes {
+		sum += *(*byte)(unsafe.Add(base, min(uintptr(i), n-1)*size))
+	}
+	return sum
+}
