@@ -157,6 +157,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [commit-to-tables](commit-to-tables.md): workers write files in a table's own form, and its library commits them once for each txn.
 - [overwrite-from-the-table-itself](overwrite-from-the-table-itself.md): a table's files are refused as the input of its overwrite, since the checks that made them safe had no end.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
+- [packed-rows](packed-rows.md): a build row is packed once, by a code from a sample, and nothing is compressed between ranks.
 - [partner-dictionaries](partner-dictionaries.md): a partner is copied and hashed once for a row group, and the plan says which strings are plain.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
 - [output-codec](output-codec.md): Zstandard pays only where the link is clearly the limit, and none of its options makes it much cheaper.

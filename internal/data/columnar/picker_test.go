@@ -11,11 +11,7 @@ import (
 )
 
 func storeOf(t *testing.T, s *columnar.Schema, b *columnar.Batch) *columnar.RowStore {
-	columns := make([]int, len(s.Leaves))
-	for i := range columns {
-		columns[i] = i
-	}
-	store := columnar.NewRowStore(s, columns, nil)
+	store := columnar.NewRowStore(columnar.PlainLayout(s, s.LeavesOf(nil)))
 	ct.Check(t, store.Append(b))
 	return store
 }

@@ -85,7 +85,7 @@ func checkCopies(t *testing.T, r *rand.Rand, s *columnar.Schema, b *columnar.Bat
 	ct.Check(t, got.AppendFrame(scatter.Take(0, r.IntN(2) == 0)))
 	ct.SameRows(t, ct.Spell(got), ct.Pick(want, rows))
 
-	store := columnar.NewRowStore(s, s.LeavesOf(nil), nil)
+	store := columnar.NewRowStore(columnar.PlainLayout(s, s.LeavesOf(nil)))
 	ct.Check(t, store.Append(b))
 	got.Reset()
 	store.Gather(got.Columns, rows)

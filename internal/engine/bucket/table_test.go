@@ -21,8 +21,9 @@ func TestRowsThatNearlyFillTheirRoomAreNotMovedWhenMoreComeThanWerePlanned(t *te
 	const memory, rowBytes = 96 * plan.MiB, 64 * plan.KiB
 	most := plan.PartitionRoom(memory) / 2
 	schema := columnar.Flat(columnar.Spec{Name: "text", Kind: columnar.String})
-	table, row := newTable(&Set{Set: &shuffle.Set{Schema: schema}, Held: []int{0}, RowBytes: rowBytes}, partition, 0.75*most/rowBytes, 2*most), columnar.NewBatch(schema)
+	table, row := newTable(&Set{Set: &shuffle.Set{Schema: schema, Layout: columnar.PlainLayout(schema, []int{0})}, Held: []int{0}, RowBytes: rowBytes}, partition, 0.75*most/rowBytes, 2*most), columnar.NewBatch(schema)
 	row.Columns[0].AppendBytes(make([]byte, rowBytes))
+	ct.Check(t, table.Append(row)) // The first takes the room.
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for float64(table.Rows.Size()) < 0.95*most {
@@ -37,8 +38,14 @@ func TestRowsThatNearlyFillTheirRoomAreNotMovedWhenMoreComeThanWerePlanned(t *te
 var (
 	partition = split.BucketSpan{To: place.Cut}
 	numbered  = columnar.Flat(columnar.Spec{Name: "key", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "row", Kind: columnar.Int, Width: 8})
-	someSet   = &Set{Set: &shuffle.Set{Schema: numbered, Format: key.Of(numbered, []int{0}, numbered, []int{0}, 1), Partitions: 1}, Held: []int{1}, RowBytes: 16}
+	someSet   = &Set{Set: packing(), Held: []int{1}, RowBytes: 16}
 )
+
+func packing() *shuffle.Set {
+	s := &shuffle.Set{Schema: numbered, Format: key.Of(numbered, []int{0}, numbered, []int{0}, 1), Partitions: 1}
+	s.Pack(columnar.PlainLayout(numbered, []int{1}))
+	return s
+}
 
 // arrived returns a partition whose morsels have come in an order that the seed draws.
 func arrived(t *testing.T, seed uint64, morsels int) *Table {
@@ -50,6 +57,8 @@ func arrived(t *testing.T, seed uint64, morsels int) *Table {
 			columnar.AppendValue(&b.Columns[0], row*row%701)
 			columnar.AppendValue(&b.Columns[1], row)
 		}
+		b, err := new(shuffle.Packer).Pack(someSet.Set, b)
+		ct.Check(t, err)
 		ct.Check(t, table.receive(int64(morsel), append(b.Frame(nil, 0, b.Rows()), 0), true, &room{limit: plan.GiB}))
 	}
 	ct.Check(t, table.group())

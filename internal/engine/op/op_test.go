@@ -133,7 +133,7 @@ func reference(probe, build []row, l plan.Lookup) (rows []row) {
 
 func hold(build []row) *pair.Local {
 	schema := schemaOf(len(build[0]))
-	l := &pair.Local{Partners: &pair.Partners{Rows: columnar.NewRowStore(schema, schema.LeavesOf(nil), nil)}, Keys: index.NewSet(0), Matched: index.NewBitset(keys)}
+	l := &pair.Local{Partners: &pair.Partners{Rows: columnar.NewRowStore(columnar.PlainLayout(schema, schema.LeavesOf(nil)))}, Keys: index.NewSet(0), Matched: index.NewBitset(keys)}
 	var k key.Keys
 	formatOf(schema, 0).Read(batchOf(build), &k)
 	keyOf := l.Keys.Add(nil, &k)

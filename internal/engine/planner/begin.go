@@ -78,7 +78,11 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 			for field := 0; only == nil && field < len(t.Fields); field++ { // Later steps have no footers.
 				t.clustered(field)
 			}
-			return t.peek(looking)
+			err := t.peek(looking)
+			for field := 0; only == nil && plan.IsSlowLink(s.LinkRate) && field < len(t.Fields); field++ { // Nor have they the sample.
+				t.codes(field)
+			}
+			return err
 		})
 	}
 	looks.Go(func() error { return j.limitOutput(looking, q, only) })

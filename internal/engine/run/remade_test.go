@@ -85,7 +85,7 @@ func reap(t *testing.T, round borrowed, task plan.Task, at int, memory int64) (a
 		r.Serve(s.asker.Serve)
 		var h harvest
 		from, sums := s.fills[at].from, map[int64]uint64{}
-		rows := columnar.NewBatch(from.Set.PieceSchema())
+		rows := from.Set.NewBatch()
 		_, err := from.Fetch(ctx, split.BucketSpan{From: int64(s.rank * place.Cut), To: int64((s.rank + 1) * place.Cut)}, func(morsel int64, piece []byte) error {
 			sums[morsel] = xxh3.HashSeed(piece, sums[morsel])
 			h.Pieces += sums[morsel]

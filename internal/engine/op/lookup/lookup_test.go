@@ -102,11 +102,14 @@ func (x *trial) fill() {
 	x.set = &bucket.Set{Held: []int{0, 1}, Rows: 2 * setKeys, RowBytes: 16, Set: &shuffle.Set{
 		Schema: schema, Format: key.Of(schema, []int{0}, schema, []int{0}, 1), Partitions: ranks, Routes: routes,
 	}}
+	layout, _ := columnar.NewLayout(schema, x.set.Held, []columnar.Code{{}, {Bits: 8}}) // Most rows of the hot key escape.
+	x.set.Pack(layout)
 	x.pieces = map[int][][]byte{}
 	for k := range int64(setKeys) {
 		var keys key.Keys
 		b := batchOf([]int64{k}, partnersOf)
 		x.set.Format.Read(b, &keys)
+		b, _ = new(shuffle.Packer).Pack(x.set.Set, b)
 		at := place.BucketOf(keys.Hashes[0], ranks*place.Cut)
 		if x.pieces[at] = append(x.pieces[at], append(b.Frame(nil, 0, b.Rows()), 0)); k == hotKey {
 			x.late = at / place.Cut

@@ -157,7 +157,7 @@ func (w *wave) collect(ctx context.Context, numbers []int32, r reply) error {
 // appendBatch adds the batch's rows to the answers. Replies come in any order, but only their sum is tested, so a replacement decides the same.
 func (w *wave) appendBatch(ctx context.Context) error {
 	batch := w.batch
-	const perAnswer = 24 // for its key, and its place in a group. Each column may add a byte for NULL.
+	const perAnswer = 16 // for its key, and its place in a group. Each column may add a byte for NULL.
 	w.answerBytes += batch.Size() + batch.Rows()*(perAnswer+len(batch.Columns)-stepBytes)
 	if err := w.hold(ctx, w.keys.Size()+w.answerBytes); err != nil {
 		return err

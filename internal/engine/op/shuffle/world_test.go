@@ -247,7 +247,7 @@ func (h *harvest) fetch() (err error) {
 
 func (h *harvest) add(morsel int64, piece []byte) error {
 	set := h.rank.Set
-	batch, bare := columnar.NewBatch(set.PieceSchema()), new(key.Keys)
+	batch, bare := set.NewBatch(), new(key.Keys)
 	if err := set.Decode(piece, batch, bare); err != nil {
 		return err
 	}

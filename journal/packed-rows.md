@@ -1,0 +1,46 @@
+# A build row is packed once
+
+## The problem
+
+On a slow link a build row was compressed three times and expanded twice: to its owner, to the store, and in every answer. Between those it was turned from columns into a row twice, and back twice.
+Compressing took 13% of the workers' CPU, nearly all of it Zstandard on one column of short strings. Turning rows took about as much again.
+
+## The rig
+
+`gen --variants 24000000 --samples 3600000 --share 1800000 --sample-files 4`, joined by 4 lab workers with `--plan lookup --codec zstd --link-rate 625mbit`, from local files, on 4 cores of a busy machine.
+Each worker has the main job's rows. CPU is the report's `worker_cpu_seconds`, in turns. It moves by a fifth with the neighbours, so shares of a profile are the steadier figure.
+
+## The design
+
+The planner learns a `Code` for each column from the rows that it already reads to see whether a table is sorted. A code is a range of numbers, a list of values, or a few beginnings and an alphabet. Anything else escapes.
+A `Layout` packs the coded columns into one value, a record: tags at fixed places, then the tails.
+
+**Packing is a projection.** A packed batch is an ordinary batch with a binary column of records. So scattering, frames, cutting into buckets and saving needed no new code, and a `RowStore` is such a batch.
+Columns that no code suits stay columns beside the records, and frames compress them as before. So no table takes more bytes than it did, and there is one path for all types.
+
+| Option | Outcome |
+|---|---|
+| The prototype's cursor of bits, which every field moves | Not built. It saves about a byte a row, on NULLs and padding, but each column waits for those before it, even if only one is wanted |
+| A row with any escape is stored plain | Not built. One drifting column would double every row |
+| Owners or makers learn their own codes | Not built. An asker would get rows in a thousand codes, and a second server must give the owner's bytes |
+| A symbol table, as in FSST, for all strings | Not built. Random letters take a byte each, where an alphabet takes 6 bits: by calculation 14 bytes for 10 on `nightly` |
+| Lists inside the record | Not built. They are gathered as columns with no branch for each row, and compress better there |
+| Readers that test bounds | A store instead checks each record as it comes: its tags are valid and its tails fill it exactly. The readers then load freely. `FuzzRecords` attacks that |
+
+A column gets no code if the footers show that row groups hold different ranges of it, since the first rows then say little. `Learn` tries each code on rows that it was not learnt from, and compares the best with a compressed frame.
+
+An answer used to name its key's place in the request. It now gives the step from the last, which takes 2 or 3 bits.
+
+## What it gained
+
+| Four workers | Before | Packed |
+|---|--:|--:|
+| CPU, s, in two turns | 36.1, 28.5 | 21.5, 21.7 |
+| The same on a quieter machine, from a profile | 22.7 | |
+| In compressing frames, s | 3.0 | 0.1 |
+| Between workers, MB | 297.5 | 293.0 |
+| Saved, MB | 133.0 | 134.7 |
+
+A row of `samples` is 28.6 bytes as a record, beside its key.
+
+An unfinished job is resumed only by the build that began it, so no saved bucket of an older format is ever read.
