@@ -160,7 +160,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
 - [output-codec](output-codec.md): Zstandard pays only where the link is clearly the limit, and none of its options makes it much cheaper.
 - [zstd-from-known-matches](zstd-from-known-matches.md): the output's pages without a search, and partners as matches in place of a dictionary.
-- [copied-chunks](copied-chunks.md): pages that pass through whole are still decoded, to check them, but not encoded again.
+- [copied-chunks](copied-chunks.md): pages that pass through whole were not encoded again, and why that was deleted.
+- [cheap-pages](cheap-pages.md): the CPU of reading, gathering and writing pages, change by change.
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
 - [large-pages](large-pages.md): a page of many megabytes is expanded as it is read, and Snappy is cut where its encoders cut it.
@@ -230,7 +231,7 @@ What the manual once held, and now leaves out.
 - [details-tables](details-tables.md): how each layout is recognised, and the rarer rules for types and metadata.
 - [details-store](details-store.md): when a request is hedged, what counts as an answer, and what each server does with damage.
 - [details-lambda](details-lambda.md): deploying, the quota, and what transfer would cost for the full job.
-- [details-join](details-join.md): waves, copied chunks, when work is late, and how memory is divided.
+- [details-join](details-join.md): waves, when work is late, and how memory is divided.
 - [details-programs](details-programs.md): types in `shuffle` and `write`, the elastic API, and what makes a library.
 - [details-protocol](details-protocol.md): flow control, every failure with its timer, and the detector's rules.
 - [details-nat](details-nat.md): healing, limits on strangers, and the times to link each pair of NATs and 4,000 ranks.

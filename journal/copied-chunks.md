@@ -70,3 +70,8 @@ pyarrow, DuckDB and Polars do not write by default, and we would have to believe
 ## Tests
 
 `copy_test.go` in `internal/data/parquet` and in `join`. `test/interop/test_copied.py` joins seeded tables from eight settings of three writers, compares the result with DuckDB's, and reads it with five readers, and `test_spark.py` with Spark. `SEEDS` gives it more.
+
+## Deleted
+
+The code is last in 7bd24026. It needed the input's codec to be the output's, and the main job now reads Snappy and writes Zstandard. Where it applied, it saved at most 15% and only for two
+of the four writers above, and every operator had to say which columns it passed on unchanged. [Making the one path cheaper](cheap-pages.md) helps all joins.

@@ -153,18 +153,6 @@ The summary's `plan` line and the report's `notes.plan` and `notes.plan_reason` 
 The same cost function decides, from the link's rate and burst and a worker's cores, which Lambda's functions need not be told. A link of unknown rate gets Snappy.
 All of a job's files have one codec, also if it is resumed elsewhere. The summary, `--dry-run` and the report's `notes.codec` name it. [The journal](output-codec.md) has the measurements.
 
-## Copied chunks
-
-Where a lookup writes every row of a row group exactly once, as a left join with unique build keys does, it copies the probe columns' pages in place of encoding them again.
-The rows are still decoded, so damage fails the job, and the output's statistics and checksums are Lockstep's own. Whatever does not meet these conditions is encoded.
-
-| Copied | If |
-|---|---|
-| A row group | Lockstep, pyarrow, DuckDB or Polars wrote it. It has at most 16 MiB, or less on a small worker, and is not much smaller than the output's would be. The output has no partitions |
-| A column of it | It is flat, with the output's type, nullability and codec. Its pages are of version 1, at most 4 MiB, and plain or with a dictionary as the output's may be. By a trial, it is at most 8% larger than encoding would make it, or 1% on a link under 1.6 Gbit/s |
-
-That saves 9% of the CPU of `nightly`'s left join on 32 workers (`bench/run left`), and more on few. On a faster link the output may be a few percent larger. [The journal](copied-chunks.md) has the design.
-
 ## Rows that are left
 
 Any rank can read any morsel and serve any bucket, and gives the same rows. So late work gets a *second copy*, and no worker is replaced for being slow.

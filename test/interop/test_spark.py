@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from pyspark.sql import SparkSession
 from readers import read_back
-from test_copied import WRITERS, random_table
+from test_passed_through import WRITERS, random_table
 
 OLD = ["date'1000-01-01' AS day", "timestamp'1000-01-01 12:00:00' AS moment", "array(date'0001-01-01') AS days"]
 LEGACY = {"datetimeRebaseModeInWrite": "LEGACY", "int96RebaseModeInWrite": "LEGACY"}
@@ -155,7 +155,7 @@ def test_all_readers_find_the_same_table_in_a_partitioned_output(lockstep, spark
 
 
 @pytest.mark.parametrize("writer", ["pyarrow", "duckdb", "polars"])
-def test_it_reads_the_pages_that_are_copied_from_other_writers(spark, lockstep, table, keys, writer):
+def test_it_reads_tables_of_other_writers_that_pass_through(spark, lockstep, table, keys, writer):
     WRITERS[writer](random_table(0), table / "a.parquet")
     got, want = spark.read.parquet(*lockstep.join(table, keys, how="left", flags=["--plan", "lookup", "--codec", "snappy"])), read(spark, table)
     assert got.count() == want.count() and got.exceptAll(want).isEmpty()

@@ -69,10 +69,8 @@ func drawJob(r *rand.Rand, aim route) *job {
 		j.large.rows = oneOf(r, j.large.rows, 90_000) // Only many rows are sorted by several ranks.
 	}
 	j.shape(r)
-	if aim.path != copiedChunks {
-		j.large.key = fmt.Sprintf("if(id %% 53 = 7, NULL, %s)", j.large.key)
-		j.small.key = fmt.Sprintf("if(id %% 47 = 5, NULL, %s)", j.small.key)
-	}
+	j.large.key = fmt.Sprintf("if(id %% 53 = 7, NULL, %s)", j.large.key)
+	j.small.key = fmt.Sprintf("if(id %% 47 = 5, NULL, %s)", j.small.key)
 	keyType := oneOf(r, "BIGINT", "BIGINT", "VARCHAR")
 	for _, t := range []*table{&j.large, &j.small} {
 		t.key = fmt.Sprintf("(%s)::BIGINT::%s", t.key, keyType)
@@ -119,13 +117,6 @@ func (j *job) shape(r *rand.Rand) {
 			j.large.others = append(j.large.others, fmt.Sprintf("repeat(md5(%s::VARCHAR), 2)", drawn(r, 1500)))
 		}
 		j.large.rows = 12_000
-	case copiedChunks: // Each row of most row groups is written once.
-		j.plan, j.largeIsLeft, j.tinyBuffers, j.condition, j.largeWhere, j.smallWhere = join.PlanLookup, true, true, false, "", ""
-		j.large.key, j.small.key = "if(id = 3000, -1, "+drawn(r, 5000)+")", "id"
-		j.large.others = []string{"sin(id)", "cos(id)", "tan(id)", "sqrt(id)", "cbrt(id)", "ln(id + 1)", drawn(r, 16)}
-		if j.large.rows, j.large.groupRows, j.large.files = 2048*6*j.ranks, 2048, oneOf(r, 1, 3); j.how == anti {
-			j.large.key = "-1 - " + j.large.key
-		}
 	case heavyKeys: // One key is heavy in each table, and one in both.
 		j.large.key = fmt.Sprintf("CASE WHEN id %% 3 = 0 THEN 1 WHEN id %% 9000 = 1 THEN 2 WHEN id %% 100 = 2 THEN 3 ELSE 4 + %s END", j.large.key)
 		j.small.key = fmt.Sprintf("CASE WHEN id %% 3 = 0 THEN %d WHEN id %% 3000 = 1 THEN %d WHEN id %% 40 = 2 THEN 3 ELSE %s END",

@@ -30,7 +30,6 @@ const (
 	sifting       path = "sifting"
 	mirroring     path = "mirroring"
 	slabs              = path(rare.Slabs)
-	copiedChunks       = path(rare.CopiedChunks)
 	heavyKeys     path = "heavy keys"
 	broadcast     path = "broadcast"
 	spill         path = "spill"
@@ -53,7 +52,7 @@ const (
 var (
 	joins      = []kind{inner, left, right, full, semi, anti}
 	kinds      = append(slices.Clone(joins), groups, sorts)
-	paths      = []path{earlyGrouping, sifting, mirroring, slabs, copiedChunks, heavyKeys, broadcast, spill, fallBack}
+	paths      = []path{earlyGrouping, sifting, mirroring, slabs, heavyKeys, broadcast, spill, fallBack}
 	recoveries = []recovery{secondCopy, leftover, reflagging, remadeMorsel, rollback, newPlan, resized}
 )
 

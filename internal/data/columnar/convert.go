@@ -100,18 +100,6 @@ func (v *Conversion) FileLeaves(yield func(leaf int) bool) {
 	}
 }
 
-// Unchanged returns the file's leaf for one of the table's, if the same pages would stand for both.
-func (v *Conversion) Unchanged(leaf int) (own int, ok bool) {
-	source := v.origins[leaf]
-	return source.leaf, !source.absent && !source.unread && v.file.Leaves[source.leaf].HasPagesOf(&v.table.Leaves[leaf])
-}
-
-// HasPagesOf reports whether both leaves are flat fields whose pages mean the same.
-func (l *Leaf) HasPagesOf(other *Leaf) bool {
-	isFlat := func(l *Leaf) bool { return len(l.Path) == 1 && l.MaxRep == 0 }
-	return isFlat(l) && isFlat(other) && l.MaxDef == other.MaxDef && l.Kind == other.Kind && l.StoresLike(other)
-}
-
 // trace finds the origins of the leaves below t, a node of the table, in the
 // file's node own. below has the table's level for each level under own's.
 func (v *Conversion) trace(t, own *node, below []byte) error {

@@ -185,17 +185,6 @@ func (f *Fit) traceAbsent(c column, at origin) {
 	}
 }
 
-// Unchanged returns, for each leaf of the files, the leaf of the result whose values it has byte for byte, or -1.
-func (f *Fit) Unchanged() []int {
-	leaves := slices.Repeat([]int{-1}, len(f.stored))
-	for i, leaf := range f.stored {
-		if o := f.origins[leaf]; !o.absent && o.convert == nil {
-			leaves[i] = o.leaf
-		}
-	}
-	return leaves
-}
-
 // A Fitter carries out a Fit for one goroutine.
 type Fitter struct {
 	fit        *Fit

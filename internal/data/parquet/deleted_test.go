@@ -48,22 +48,12 @@ func TestAFileWithoutSomeRowsIsAShorterFile(t *testing.T) {
 	}
 }
 
-func TestOnlyARowGroupWithoutDeletionsIsCopied(t *testing.T) {
+func TestARowGroupIsNotReadWithoutItsDeletions(t *testing.T) {
 	s, b := fourColumns(false, 4)
 	f := open(t, write(t, s, WriteOptions{GroupBytes: 512 << 10}, b))
 	d, left := drawDeletions(t, f, ct.Spell(b), func(row int) bool { return row < int(f.Groups[1].First) || row == int(f.Groups[2].First) })
 	short := f.Without(d)
-	view, err := short.View(s, nil)
-	ct.Check(t, err)
-	if !view.MayCopy(&short.Groups[0], Snappy) || view.MayCopy(&short.Groups[1], Snappy) {
-		t.Error("the wrong row groups may be copied")
-	}
-	data, copied, err := passage{slack: math.MaxFloat32}.run(t, short)
-	if err != nil || len(copied) == 0 {
-		t.Fatal(copied, err)
-	}
-	got := open(t, data)
-	ct.SameRows(t, readRows(t, got, 0, got.Rows, ReadOptions{}), left[:f.Groups[1].Rows])
+	ct.SameRows(t, readRows(t, short, 0, short.Rows, ReadOptions{}), left)
 	if eachBatch(f.Without(d.For(0, 1)), 0, short.Rows, ReadOptions{}, func(*columnar.Batch) {}) == nil {
 		t.Error("a row group was read whose deletions were left behind")
 	}

@@ -3,8 +3,11 @@ package parquet
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 
@@ -76,4 +79,19 @@ func write(t testing.TB, s *columnar.Schema, o WriteOptions, batches ...*columna
 	}
 	ct.Check(t, w.Close())
 	return out.Bytes()
+}
+
+func fourColumns(nullable bool, width int) (*columnar.Schema, *columnar.Batch) {
+	s := columnar.Flat(
+		columnar.Spec{Name: "sorted", Kind: columnar.Int, Width: 8, Nullable: nullable}, columnar.Spec{Name: "random", Kind: columnar.Int, Width: width},
+		columnar.Spec{Name: "few", Kind: columnar.String, Nullable: nullable}, columnar.Spec{Name: "many", Kind: columnar.String},
+	)
+	b, r := columnar.NewBatch(s), rand.New(rand.NewPCG(1, 2))
+	for row := range 100_000 {
+		columnar.AppendValue(&b.Columns[0], int64(row))
+		b.Columns[1].AppendBytes(binary.LittleEndian.AppendUint64(nil, r.Uint64())[:width])
+		b.Columns[2].AppendBytes(fmt.Append(nil, r.IntN(50)))
+		b.Columns[3].AppendBytes(fmt.Append(nil, r.Uint64()))
+	}
+	return s, b
 }

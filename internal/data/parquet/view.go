@@ -99,9 +99,6 @@ type ViewReader struct {
 	file      *Reader // nil if no chosen column needs the file
 	// Without a file, rows are counted here.
 	left, batchRows int64
-	// These are for ReadStored.
-	stored *Stored
-	kept   part
 }
 
 // Read is File.Read, with o.Fields counted in the table's schema.
@@ -147,6 +144,4 @@ func (r *ViewReader) Close() {
 	if r.file != nil {
 		r.file.Close()
 	}
-	r.kept.release()
-	r.kept = part{}
 }

@@ -251,10 +251,8 @@ type RowGroupWriter struct {
 	writer  *Writer
 	columns []columnWriter
 	scratch pageScratch
-	rows    int      // in the open row group
-	size    int      // of those rows in a batch
-	copying *copying // nil unless it has copied chunks
-	trials  []trial  // by column
+	rows    int // in the open row group
+	size    int // of those rows in a batch
 }
 
 // Write encodes b's rows, and keeps no reference to b.
@@ -270,22 +268,17 @@ func (gw *RowGroupWriter) Write(b *columnar.Batch) error {
 	}
 	var to, size int
 	for from := 0; from < rows; from = to {
-		most, room := gw.limits()
-		to, size = fit(b.RangeSize, from, min(rows, from+strideRows, from+most-gw.rows), limit/8)
+		to, size = fit(b.RangeSize, from, min(rows, from+strideRows, from+maxGroupRows-gw.rows), limit/8)
 		held, full := 0, false
 		for i := range gw.columns {
 			if size > largestCell && b.Columns[i].RangeSize(from, to) > largestCell {
 				return fmt.Errorf("column %q %w", gw.columns[i].leaf.Name(), ErrLargeCell)
 			}
-			if c := gw.copying.column(i); c != nil {
-				c.write(&b.Columns[i], from, to, &gw.scratch)
-				continue
-			}
 			gw.columns[i].write(&b.Columns[i], from, to)
 			held, full = held+gw.columns[i].held(), full || gw.columns[i].isFull()
 		}
 		gw.rows, gw.size = gw.rows+to-from, gw.size+size
-		if full || held >= room || gw.rows == most || gw.size >= maxGroupExpansion*room {
+		if full || held >= limit || gw.rows == maxGroupRows || gw.size >= maxGroupExpansion*limit {
 			if err := gw.Flush(); err != nil {
 				return err
 			}
@@ -310,10 +303,10 @@ func (gw *RowGroupWriter) Flush() error {
 	if gw.rows == 0 {
 		return nil
 	}
-	err := gw.endChunks()
-	if err != nil {
-		return err
+	for i := range gw.columns {
+		gw.columns[i].endChunk()
 	}
+	var err error
 	if put := func(w *Writer) error { return w.putGroup(gw.columns, gw.rows) }; gw.Deliver != nil {
 		err = gw.Deliver(put)
 	} else {

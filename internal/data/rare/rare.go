@@ -10,7 +10,6 @@ type Path string
 // The paths.
 const (
 	Slabs        Path = "slabs"
-	CopiedChunks Path = "copied chunks"
 	RemadeMorsel Path = "remade morsel"
 )
 

@@ -206,7 +206,7 @@ func TestALookupThatAsksMayFollowABroadcastOrACondition(t *testing.T) {
 	}
 }
 
-func TestAChainOfLeftJoinsOnUniqueKeysPassesRowsAndRowGroupsThrough(t *testing.T) {
+func TestAChainOfLeftJoinsOnUniqueKeysPassesRowsThrough(t *testing.T) {
 	probe := probeRows(40_000)
 	dir, l := stored(t, probe), lookups["padded"]
 	l.Key = []int{ownKey}
@@ -217,18 +217,10 @@ func TestAChainOfLeftJoinsOnUniqueKeysPassesRowsAndRowGroupsThrough(t *testing.T
 			rows, matchers[i] = ways[[]string{"broadcast", "answered"}[i%2]](t, rows, single, l)
 			want = reference(want, single, l)
 		}
-		copies := false
-		columnartest.Check(t, rows.Read(t.Context(), op.Want{Fields: []int{4, 2}, Last: true, Copy: &op.Copy{}}, op.Consumer{
-			Take: func(op.Batch) error { return nil },
-			Begin: func(p op.Part) error {
-				copies = copies || p.Stored != nil && p.Leaves[0] == op.Computed && p.Leaves[1] != op.Computed
-				return nil
-			},
-		}))
 		got, _ := written(t, rows, plan.Write{Ordered: true})
 		same(t, got, want)
-		if !copies || slices.ContainsFunc(matchers, func(m *pair.Matcher) bool { return m.Count().Matched != matched }) {
-			t.Errorf("with the filter %q, copies is %v, or a count is wrong", where, copies)
+		if slices.ContainsFunc(matchers, func(m *pair.Matcher) bool { return m.Count().Matched != matched }) {
+			t.Errorf("with the filter %q, a count is wrong", where)
 		}
 	}
 }

@@ -294,30 +294,19 @@ func TestAChainOfLookupsGivesTheReferenceRowsInOrder(t *testing.T) {
 	}
 }
 
-func TestRowGroupsAreCopiedOnlyIfEveryLookupPassesThemWhole(t *testing.T) {
+func TestTwoLookupsAndAProjectionAreWrittenInOrder(t *testing.T) {
 	probe := probeRows(40_000)
 	dir, first, second := stored(t, probe), lookups["padded"], lookups["padded"]
 	first.Key, second.Key = []int{1}, []int{4}
 	for _, c := range []struct {
 		first, second []row
 		where         string
-		copies        bool
-	}{{single, single, "", true}, {uneven, single, "", false}, {single, uneven, "", false}, {single, single, "f1 > 9", false}} {
+	}{{single, single, ""}, {uneven, single, ""}, {single, uneven, ""}, {single, single, "f1 > 9"}} {
 		fields := []int{6, 2, plan.Null, 0, 2}
 		stage := func() op.Rows {
 			rows, _ := lookUp(t, scanned(t, dir, c.where), c.first, first)
 			rows, _ = lookUp(t, rows, c.second, second)
 			return project.New(&plan.Project{Fields: fields}, schemaOf(len(fields))).Of(rows)
-		}
-		copies := false
-		columnartest.Check(t, stage().Read(t.Context(), op.Want{Last: true, Copy: &op.Copy{}}, op.Consumer{Take: func(op.Batch) error { return nil }, Begin: func(p op.Part) error {
-			if copies = copies || p.Stored != nil; p.Stored != nil && !slices.Equal(p.Leaves, []int{op.Computed, 2, op.Computed, 0, 2}) {
-				return fmt.Errorf("the columns are said to be the leaves %v", p.Leaves)
-			}
-			return nil
-		}}))
-		if copies != c.copies {
-			t.Errorf("with %d and %d build rows and the filter %q, copies is %v", len(c.first), len(c.second), c.where, copies)
 		}
 		var want []row
 		for _, r := range reference(reference(probe, c.first, first), c.second, second) {

@@ -10,7 +10,6 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
-	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/key"
 )
 
@@ -40,21 +39,10 @@ type Want struct {
 	Added int
 	// GroupBytes is the size of the row groups that are made of the rows, if any are. A part should fill one.
 	GroupBytes int
-	// Copy, if not nil, asks for parts that are Stored.
-	Copy *Copy
 	// Enough, if not nil, is set once the reader drops all further rows. Those then need not be made. The source is still read to its end, since it is counted.
 	Enough *atomic.Bool
 	// Progress, if not nil, is told of the source's rows when they have been consumed. Goroutines call it at once.
 	Progress func(rows int64)
-}
-
-// Copy says which row groups of the input a writer could copy chunks of.
-type Copy struct {
-	Codec parquet.Codec
-	// Thrifty says that bytes matter more than CPU time, as on a slow link.
-	Thrifty bool
-	// Passes reports whether each of some rows reaches the writer exactly once. If it is nil, all do that are not rejected.
-	Passes func(offset, rows int64) bool
 }
 
 // A Batch is some rows. It is valid until the call that got it returns, and must not be changed.
@@ -104,29 +92,7 @@ type Consumer struct {
 type Part struct {
 	// Wait returns when all parts before it have ended.
 	Wait func() error
-	// Stored, if not nil, is exactly these rows as their file has them. Leaves then has, for each
-	// column of the batches, the leaf of Stored that it equals, or Computed.
-	Stored *parquet.Stored
-	Leaves []int
 }
-
-// Of returns the part for batches that have some of the columns of its own. One of those may be Computed.
-func (p Part) Of(columns []int) Part {
-	if p.Stored == nil {
-		return p
-	}
-	leaves := slices.Clone(columns)
-	for i, column := range columns {
-		if column != Computed {
-			leaves[i] = p.Leaves[column]
-		}
-	}
-	p.Leaves = leaves
-	return p
-}
-
-// Computed is in Part.Leaves for a column that is not in the file.
-const Computed = -1
 
 // Groups are the row groups that a consumer's rows go to. Whoever makes dictionaries does well to fit them to those.
 type Groups interface {

@@ -108,7 +108,7 @@ func (s *ownWork) write(ctx context.Context, at int, expected float64, fill func
 
 func (s *rankRound) begin(ctx context.Context, st *planned) (files, error) {
 	schema, options := st.schemas[len(st.Operators)], write.Options{
-		Position: s.Position, Streams: s.matchers(), GroupBytes: s.Sizes.GroupBytes, Room: s.Sizes.DirectoriesRoom(s.round.Memory()), SlowLink: plan.IsSlowLink(s.round.LinkRate()),
+		Position: s.Position, Streams: s.matchers(), GroupBytes: s.Sizes.GroupBytes, Room: s.Sizes.DirectoriesRoom(s.round.Memory()),
 	}
 	if st.table != nil {
 		options.Progress = s.round.Advance

@@ -82,12 +82,14 @@ type rows struct {
 
 func (r *rows) Schema() *columnar.Schema { return r.out }
 
+const notRead = -1
+
 // A reading says how the columns that are wanted are made.
 type reading struct {
 	*Operator
 	computed []int // fields of out
 	read     []int // leaves of in
-	// leaves are the wanted ones of out. from has for each its place in read, or op.Computed.
+	// leaves are the wanted ones of out. from has for each its place in read, or notRead.
 	leaves, from []int
 }
 
@@ -110,7 +112,7 @@ func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error 
 			if r.isPlain(field) {
 				all.from = append(all.from, slices.Index(all.read, r.in.Fields[r.values[field].Index].First+i))
 			} else {
-				all.from, want.Added = append(all.from, op.Computed), want.Added+max(leaf.Width, columnar.OffsetSize)
+				all.from, want.Added = append(all.from, notRead), want.Added+max(leaf.Width, columnar.OffsetSize)
 			}
 		}
 	}
@@ -121,9 +123,7 @@ func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error 
 			return err
 		}
 		defer r.retire(c)
-		if consumers[i].Take = func(b op.Batch) error { return all.take(c, b, next) }; next.Begin != nil {
-			consumers[i].Begin = func(p op.Part) error { return next.Begin(p.Of(all.from)) }
-		}
+		consumers[i].Take = func(b op.Batch) error { return all.take(c, b, next) }
 	}
 	return r.input.Read(ctx, want, consumers...)
 }
@@ -152,7 +152,7 @@ func (r *reading) take(c *computer, b op.Batch, to op.Consumer) error {
 		}
 		mem.Resize(&c.given.Columns, len(r.leaves))
 		for i, leaf := range r.leaves {
-			if dst := &c.given.Columns[i]; r.from[i] == op.Computed {
+			if dst := &c.given.Columns[i]; r.from[i] == notRead {
 				*dst = c.results.Columns[leaf]
 			} else {
 				*dst = part.Columns[r.from[i]]
@@ -231,7 +231,7 @@ func (r *reading) add(c *computer, rows []int32, before int) (bytes int, whole b
 // pad makes c.results NULL for n rows, which are all rejected.
 func (r *reading) pad(c *computer, n int) {
 	for i, leaf := range r.leaves {
-		if r.from[i] == op.Computed {
+		if r.from[i] == notRead {
 			c.results.Columns[leaf].AppendNulls(n)
 		}
 	}

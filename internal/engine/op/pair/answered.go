@@ -56,15 +56,9 @@ func (a *answered) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 	}
 	columns, ours := m.columnsFor(want), want
 	ours.Fields, ours.Again, ours.Regroup, ours.Added = columns.fields, true, false, 0
-	if len(columns.picked) == 0 && !want.Last && a.passes(0, int64(len(a.keyOf))) { // as when a later lookup reads its keys
+	if len(columns.picked) == 0 && !want.Last && a.givesEachOnce() { // as when a later lookup reads its keys
 		want.Again, want.Regroup = true, false
 		return a.in.Read(ctx, want, to...)
-	}
-	if want.Copy != nil {
-		copying, later := *want.Copy, want.Copy.Passes
-		ours.Copy, copying.Passes = &copying, func(offset, rows int64) bool {
-			return a.passes(offset, rows) && (later == nil || later(a.before(offset), rows))
-		}
 	}
 	var given tally
 	consumers := make([]op.Consumer, len(to))
@@ -72,12 +66,13 @@ func (a *answered) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 		c = given.counting(c)
 		j := m.joiner(columns, want, c)
 		defer m.retire(j)
-		consumers[i] = j.consumer(c, func(b op.Batch) error {
+		consumers[i] = c
+		consumers[i].Take = func(b op.Batch) error {
 			if want.Again {
 				j.offset = a.before(b.Offset)
 			}
 			return j.match(ctx, b, a.partners, a.keyOf[b.Offset:][:b.Rows()])
-		})
+		}
 	}
 	if err := a.in.Read(ctx, ours, consumers...); err != nil {
 		return err
@@ -117,14 +112,8 @@ func (a *answered) given(number int32) int {
 	}
 }
 
-// passes reports whether each of some rows is given exactly once.
-func (a *answered) passes(offset, rows int64) bool {
-	for _, number := range a.keyOf[offset:][:rows] {
-		if a.given(number) != 1 {
-			return false
-		}
-	}
-	return true
+func (a *answered) givesEachOnce() bool {
+	return !slices.ContainsFunc(a.keyOf, func(number int32) bool { return a.given(number) != 1 })
 }
 
 // markRows is how far apart the rows are for which mark has the answer of before. Only a later lookup needs those.

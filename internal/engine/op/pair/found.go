@@ -59,18 +59,19 @@ func (f *found) Read(ctx context.Context, want op.Want, to ...op.Consumer) error
 	}
 	m := f.matcher
 	columns, ours := m.columnsFor(want), want
-	ours.Fields, ours.Regroup, ours.Added, ours.Copy = nil, false, 0, nil
+	ours.Fields, ours.Regroup, ours.Added = nil, false, 0
 	wanted, consumers := f.in.Schema().LeavesOf(columns.fields), make([]op.Consumer, len(to))
 	for i, c := range to {
 		j, chosen := m.joiner(columns, want, c), new(columnar.Batch)
 		defer m.retire(j)
-		consumers[i] = j.consumer(c, func(b op.Batch) error {
+		consumers[i] = c
+		consumers[i].Take = func(b op.Batch) error {
 			local := f.held(b.Bucket)
 			partners := j.decider.use(&m.lookup, local.Partners)
 			f.find(j, b, local)
 			b.Batch = op.Choose(chosen, b.Batch, wanted)
 			return j.match(ctx, b, partners, j.numbers)
-		})
+		}
 	}
 	return f.in.Read(ctx, ours, consumers...)
 }

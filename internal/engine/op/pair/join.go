@@ -121,27 +121,6 @@ func (m *Matcher) retire(j *joiner) {
 	m.joiners.Put(j)
 }
 
-// consumer makes a consumer of the joined rows into one of the input, whose batches go to take.
-func (c *columns) consumer(to op.Consumer, take func(op.Batch) error) op.Consumer {
-	begin := to.Begin
-	if to.Take = take; begin == nil {
-		return to
-	}
-	to.Begin = func(p op.Part) error {
-		if p.Stored != nil {
-			leaves := slices.Repeat([]int{op.Computed}, len(c.order))
-			for i, column := range c.order {
-				if column < c.own {
-					leaves[i] = p.Leaves[column]
-				}
-			}
-			p.Leaves = leaves
-		}
-		return begin(p)
-	}
-	return to
-}
-
 // use says whose rows the next pairs have.
 func (j *joiner) use(p *Partners) {
 	if p != j.partners && p.Rows != nil {

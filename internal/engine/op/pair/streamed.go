@@ -75,14 +75,11 @@ func (s *streamed) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 	if looks && m.condition != nil {
 		needed = append(needed, m.condition.fields...)
 	}
-	counts, consumers := looks && !s.counted.Swap(true), make([]op.Consumer, len(to))
-	for i, c := range to {
-		consumers[i] = columns.consumer(c, c.Take)
-	}
+	counts := looks && !s.counted.Swap(true)
 	for _, field := range needed {
 		read.Add(field)
 	}
-	return s.reader.Read(ctx, s.in, ours, stream.Reading{Fields: read.Fields, Copies: s.once, Start: func(out *stream.Out) (_ stream.Worker, err error) {
+	return s.reader.Read(ctx, s.in, ours, stream.Reading{Fields: read.Fields, Start: func(out *stream.Out) (_ stream.Worker, err error) {
 		w := &walker{ctx: ctx, lookup: &m.lookup, in: in, leaves: in.LeavesOf(read.Fields), keyLeaves: in.LeavesOf(m.lookup.Key)}
 		if looks {
 			w.find = s.finder()
@@ -99,7 +96,7 @@ func (s *streamed) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 				m.add(w.count, &w.outcomes)
 			}
 		}}, nil
-	}}, consumers...)
+	}}, to...)
 }
 
 // A walker takes one consumer's batches from their keys to a joiner.

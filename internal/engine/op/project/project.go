@@ -3,7 +3,6 @@ package project
 
 import (
 	"context"
-	"slices"
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
@@ -70,9 +69,7 @@ func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error 
 	consumers := make([]op.Consumer, len(to))
 	for i, c := range to {
 		p := &projector{columns: columns, to: c, batch: columnar.Batch{Columns: make([]columnar.Column, len(columns))}}
-		if c.Take = p.take; c.Begin != nil {
-			c.Begin = p.begin
-		}
+		c.Take = p.take
 		consumers[i] = c
 	}
 	return r.in.Read(ctx, want, consumers...)
@@ -91,19 +88,6 @@ type projector struct {
 	to      op.Consumer
 	batch   columnar.Batch
 	all     []int32 // the rows of a batch
-}
-
-func (p *projector) begin(part op.Part) error {
-	if part.Stored != nil {
-		leaves := slices.Repeat([]int{op.Computed}, len(p.columns))
-		for i, c := range p.columns {
-			if c.from != plan.Null && !c.cast {
-				leaves[i] = part.Leaves[c.from]
-			}
-		}
-		part.Leaves = leaves
-	}
-	return p.to.Begin(part)
 }
 
 func (p *projector) take(b op.Batch) error {

@@ -29,8 +29,6 @@ type Options struct {
 	Release bool
 	// Prune leaves out the row groups in which no row can pass it, for pieces that were planned without the filter.
 	Prune *where.Filter
-	// Copying is for a scan of all fields.
-	Copying Copying
 }
 
 // A Scan hands out inputs in order, cut into segments of whole row groups.

@@ -25,7 +25,7 @@ type filePart struct {
 }
 
 // add takes some rows of an input.
-func (s *sender) add(ctx context.Context, in *Input, view *parquet.View, span split.Span, o Options) (err error) {
+func (s *sender) add(ctx context.Context, in *Input, view *parquet.View, span split.Span, o Options) error {
 	// A segment becomes a row group of the output, so tiny files share one. Each holds its footer meanwhile.
 	const mostFiles = 256
 	own := split.Span{From: span.From - in.Base, To: span.To - in.Base}
@@ -37,18 +37,9 @@ func (s *sender) add(ctx context.Context, in *Input, view *parquet.View, span sp
 	if err := s.flush(ctx); err != nil {
 		return err
 	}
-	groups := o.wholeGroups(view, own, s.offset)
-	if groups == nil {
-		s.open, s.bytes = &Segment{Span: span, files: []filePart{file}, reader: file.read()}, in.Size
-	}
-	for i := 0; i < len(groups) && err == nil; i++ {
-		g := &groups[i]
-		file.end = in.Base + g.First + g.Rows
-		s.open = &Segment{Span: split.Span{From: file.end - g.Rows, To: file.end}, files: []filePart{file}, reader: view.ReadStored(ctx, g, o.ReadOptions)}
-		err = s.flush(ctx)
-	}
-	if err != nil || in.IsTiny() {
-		return err
+	s.open, s.bytes = &Segment{Span: span, files: []filePart{file}, reader: file.read()}, in.Size
+	if in.IsTiny() {
+		return nil
 	}
 	return s.flush(ctx)
 }

@@ -145,9 +145,6 @@ func (r *rows) plan(want op.Want, consumers int) (all reading, fields []int) {
 	} else if filter != nil && !want.Last && consumers == 1 {
 		all.noting = new(stream.Marks)
 	}
-	if r.source.Table.Filter != nil && !want.Again {
-		want.Copy = nil
-	}
 	wanted, needed := want.FieldsOf(schema), slices.Repeat([]bool{want.Last}, len(schema.Fields))
 	for _, field := range r.decoded {
 		needed[field] = false
@@ -156,7 +153,7 @@ func (r *rows) plan(want op.Want, consumers int) (all reading, fields []int) {
 		needed[field] = true
 	}
 	for field, is := range needed {
-		if is || want.Copy != nil {
+		if is {
 			fields = append(fields, field)
 		}
 	}
@@ -174,9 +171,7 @@ func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error 
 	all, fields := r.plan(want, len(to))
 	limits, batches := &r.source.Limits, &r.source.batches
 	options := limits.forRows(want, len(to))
-	if all.want.Copy != nil {
-		options.Copying = limits.copying(want.Copy, len(to))
-	} else if !want.Last && len(want.Fields) > 0 {
+	if !want.Last && len(want.Fields) > 0 {
 		options, batches = limits.forKeys(len(to)), new(op.Spares[columnar.Batch])
 	}
 	options.Fields = fields
@@ -227,7 +222,7 @@ func (r *reading) reject(offset int64) []int32 {
 }
 
 func (r *reading) segment(ctx context.Context, s *Segment) error {
-	part := op.Part{Stored: s.Stored(), Leaves: r.columns, Wait: func() error {
+	part := op.Part{Wait: func() error {
 		select {
 		case <-s.Previous:
 			return nil
@@ -276,18 +271,4 @@ func (l *Limits) forKeys(readers int) Options {
 	return Options{SegmentBytes: 1 << 20, Ahead: mostFetches, ReadOptions: parquet.ReadOptions{
 		BatchBytes: l.KeyBytes, Window: l.Window / 4, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true,
 	}}
-}
-
-func (l *Limits) copying(c *op.Copy, readers int) Copying {
-	// A row group is held, then copied, and the encoded columns may take twice as much. A larger one than we
-	// would write costs fresh memory, even if none of its chunks turns out to suit.
-	const held, most = 4, 16 << 20
-	copying := Copying{Passes: c.Passes, Codec: c.Codec, Least: l.segmentBytes() / 2, Most: min(l.PageBytes/(readers+segmentsAhead)/held, most)}
-	if c.Passes == nil {
-		copying.Passes = func(_, _ int64) bool { return true }
-	}
-	if c.Thrifty { // In smaller row groups the partners take more bytes.
-		copying.Least = l.segmentBytes()
-	}
-	return copying
 }

@@ -22,8 +22,6 @@ type Reading struct {
 	Fields []int
 	// Added is the bytes that the operator adds to each row.
 	Added int
-	// Copies says that Want.Copy is passed on, since each row gives exactly one. The consumers must then allow for Part.Leaves being the input's.
-	Copies bool
 	// Start is called for each consumer, one after another, before any batch.
 	Start func(out *Out) (Worker, error)
 }
@@ -70,15 +68,7 @@ func (r *Reader) Read(ctx context.Context, in op.Rows, want op.Want, reading Rea
 	} else if !want.Last && len(to) == 1 {
 		noting = new(Marks)
 	}
-	if want.Fields, want.Added = reading.Fields, want.Added+reading.Added; !reading.Copies {
-		want.Copy = nil
-	} else if later := want.Copy; later != nil && known != nil { // The source leaves it to us to know which rows are rejected.
-		want.Copy = new(*later)
-		want.Copy.Passes = func(offset, rows int64) bool {
-			first := known.before(offset)
-			return known.before(offset+rows)-first == rows && (later.Passes == nil || later.Passes(first, rows))
-		}
-	}
+	want.Fields, want.Added = reading.Fields, want.Added+reading.Added
 	if len(want.Fields) == 0 {
 		want.Fields = []int{0}
 	}

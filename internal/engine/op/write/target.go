@@ -4,7 +4,6 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/fit"
-	"lockstep/internal/engine/op"
 )
 
 // A target is the form in which rows are written: a table's, or their own if fit is nil.
@@ -30,13 +29,6 @@ func (t target) name(field int) string {
 		return t.schema.Fields[field].Name
 	}
 	return t.fit.Names[field]
-}
-
-func (t target) part(p op.Part) op.Part {
-	if t.fit == nil {
-		return p
-	}
-	return p.Of(t.fit.Unchanged())
 }
 
 // fitting returns a write for one goroutine that takes the rows in their own form.

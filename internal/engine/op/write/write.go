@@ -23,8 +23,6 @@ type Options struct {
 	Streams, GroupBytes int
 	// Room is the bytes for the rows and the files of a partitioned output.
 	Room int
-	// SlowLink says that the upload takes longer than the encoding.
-	SlowLink bool
 	// Progress is as in op.Want.
 	Progress func(rows int64)
 }
@@ -78,16 +76,8 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: named(w.Unique), Repeated: named(w.Repeated), GroupBytes: o.GroupBytes, Metadata: metadata, FooterChecksum: true},
 	})}
 	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Counting(&s.taken)}
-	if w.Ordered && len(w.PartitionBy) == 0 && len(w.Unrounded) == 0 {
-		s.want.Copy = &op.Copy{Codec: w.Codec, Thrifty: o.SlowLink}
-	}
-	// A copied chunk may be larger than our own by this part: next to nothing where the upload takes longest.
-	slack := 0.08
-	if o.SlowLink {
-		slack = 0.01
-	}
 	for range o.Streams {
-		one := &lane{Stream: s.files.NewStream(), into: into, slack: slack}
+		one := &lane{Stream: s.files.NewStream()}
 		c := op.Consumer{Take: stream.WithoutRejected(unrounded(w.Unrounded, into.fitting(one.Write))), Done: one.Flush, Groups: one.Stream}
 		if w.Ordered {
 			c.Begin, c.End = one.begin, one.end
@@ -129,16 +119,12 @@ func (s *Sink) Discard() { s.files.Discard() }
 // A lane is one goroutine's way into the files.
 type lane struct {
 	*hive.Stream
-	into  target
-	slack float64
 }
 
 // begin gives a part row groups of its own, which are written only after those of the part before.
 func (s *lane) begin(p op.Part) error {
-	if s.Wait = p.Wait; p.Stored == nil {
-		return nil
-	}
-	return s.Copy(p.Stored, s.into.part(p).Leaves, s.slack)
+	s.Wait = p.Wait
+	return nil
 }
 
 func (s *lane) end() error {

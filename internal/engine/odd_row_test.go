@@ -17,8 +17,7 @@ import (
 	"lockstep/join"
 )
 
-// Chunks are copied only from row groups of about a megabyte or more, which few other tests have.
-func TestOneRowThatIsNotWrittenOnceKeepsItsRowGroupFromBeingCopied(t *testing.T) {
+func TestOneRowThatIsNotWrittenOnceAmongManyThatAre(t *testing.T) {
 	const groups, rows, keys, odd = 4, 60_000, 100, 1000
 	schema := columnar.Flat(columnar.Spec{Name: "key", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "a", Kind: columnar.Float, Width: 8},
 		columnar.Spec{Name: "b", Kind: columnar.Float, Width: 8}, columnar.Spec{Name: "c", Kind: columnar.Float, Width: 8})
