@@ -1,7 +1,6 @@
 package parquet
 
 import (
-	"math"
 	"testing"
 
 	"lockstep/internal/data/columnar"
