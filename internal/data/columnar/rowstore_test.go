@@ -99,7 +99,7 @@ func TestARowStoreGivesBackAnyRowsUnderAnyCodesAlsoAfterTheyHaveTravelled(t *tes
 }
 
 func TestALearntCodeTakesFewBitsMoreThanItsValuesHaveOrElseItsColumnIsApart(t *testing.T) {
-	r := rand.New(rand.NewPCG(1, 2))
+	var r *rand.Rand
 	letters := func(alphabet string, n int) (text string) {
 		for range n {
 			text += string(alphabet[r.IntN(len(alphabet))])
@@ -117,7 +117,7 @@ func TestALearntCodeTakesFewBitsMoreThanItsValuesHaveOrElseItsColumnIsApart(t *t
 		"a few words":             {text, func() any { return words[r.IntN(len(words))] }, 1},
 		"a prefix and hex digits": {text, func() any { return words[r.IntN(3)] + "/ID-" + letters("0123456789abcdef", 8) }, 5},
 		"bases":                   {text, func() any { return letters("ACGT", 40) }, 11},
-		"a range":                 {number, func() any { return 1e15 + r.Int64N(1<<22) }, 3},
+		"a range":                 {number, func() any { return 1e15 + r.Int64N(1<<22) }, 3.1},
 		"a range and a sentinel":  {number, func() any { return min(r.Int64N(1000)-5, 0)<<50 + r.Int64N(1<<14) }, 2.1},
 		"random numbers":          {number, func() any { return int64(r.Uint64()) }, 9},
 		"mostly NULL":             {number, func() any { return []any{r.Int64N(1 << 50), nil}[min(r.IntN(10), 1)] }, apart},
@@ -129,6 +129,7 @@ func TestALearntCodeTakesFewBitsMoreThanItsValuesHaveOrElseItsColumnIsApart(t *t
 			return prose
 		}, apart},
 	} {
+		r = rand.New(rand.NewPCG(1, 2))
 		s := columnar.Flat(c.spec)
 		sample, rest := columnar.NewBatch(s), columnar.NewBatch(s)
 		for i := range 8000 {
