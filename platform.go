@@ -204,7 +204,7 @@ func (p *InProcess) coordinate(ctx context.Context, job Job, s submit.Submission
 	}
 	c := coordinator.Coordinator{
 		Config: s.Config, Build: s.Config.Build, Authority: authority, Events: event.NewRecorder(events, string(identity.Coordinator)),
-		Listener: forCoordinator, Address: forCoordinator.Addr().String(), Inputs: program.Inputs, Ahead: program.Ahead, Plan: program.Plan,
+		Listener: forCoordinator, Address: forCoordinator.Addr().String(), Inputs: program.Inputs, Ahead: program.Ahead, Plan: program.Plan, Deal: program.Deal,
 		Launch: func(_ context.Context, r wire.Rank, payload []byte) error {
 			var invocation control.Invocation
 			if err := json.Unmarshal(payload, &invocation); err != nil {

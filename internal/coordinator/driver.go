@@ -306,8 +306,7 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 			})
 		}
 	case machine.Plan:
-		config := d.Config
-		config.Memory = d.machine.Memory()
+		config := d.forProgram()
 		d.spawn(ctx, func() func() {
 			next, err := d.Plan(ctx, config, a)
 			if err != nil {
@@ -317,6 +316,8 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 		})
 	case machine.Append:
 		d.append(ctx, a.Entry, 0)
+	case machine.Discard:
+		d.discard(ctx, a.Uploads)
 	case machine.Publish:
 		d.publish(ctx)
 	case machine.End:
@@ -324,6 +325,13 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 	case machine.Resign:
 		d.end(ErrResigned)
 	}
+}
+
+// forProgram returns the job's configuration with what the workers have said of themselves.
+func (d *driver) forProgram() Config {
+	config := d.Config
+	config.Memory = d.machine.Memory()
+	return config
 }
 
 // launchOnce launches a worker, unless that was done early.
@@ -401,11 +409,16 @@ func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration
 
 // discardWithdrawn frees the room of files that the job is about to write again. No rollback brings one of them back.
 func (d *driver) discardWithdrawn(ctx context.Context) {
-	s, uploads := d.owner.Store, make([]store.Staged, len(d.log.Withdrawn))
+	uploads := make([]store.Staged, len(d.log.Withdrawn))
 	for i, f := range d.log.Withdrawn {
 		uploads[i] = f.Staged
 	}
-	d.tasks.Go(func() { _ = s.Discard(ctx, uploads) }) // Publishing discards whatever this leaves.
+	d.discard(ctx, uploads)
+}
+
+func (d *driver) discard(ctx context.Context, uploads []store.Staged) {
+	s := d.owner.Store
+	d.tasks.Go(func() { _ = s.Discard(ctx, uploads) }) // Publishing and tidying discard whatever this leaves.
 }
 
 func (d *driver) publish(ctx context.Context) {

@@ -171,6 +171,8 @@ type Plan struct {
 	Least int `json:"least,omitempty"`
 	// Retry says that the round takes up work which the last one left.
 	Retry bool `json:"retry,omitempty"`
+	// Keep has the places, among the attempt's seals, of those that count. It is not stored: their files go into the entry's Save.
+	Keep []int `json:"-"`
 	// Discard has, in order, the keys of the files of this entry's Save that are not to be published.
 	Discard []string `json:"discard,omitempty"`
 	// DiscardAll says the same of all files up to this entry, but for those of the first SparedRounds.
@@ -190,7 +192,7 @@ type Checkpoint struct {
 	Report []byte          `json:"report,omitempty"`
 	// Puts are the objects that the step wrote for any rank to read.
 	Puts []Blob `json:"puts,omitempty"`
-	// Closed says that the round did without the rank. The checkpoint is then empty, and Incarnation is the rank's floor.
+	// Closed says that the round did without the rank. The checkpoint then has nothing but the files of kept seals, and Incarnation is the rank's floor.
 	Closed bool `json:"closed,omitempty"`
 
 	Sent     wire.Totals `json:"sent"`
@@ -213,4 +215,6 @@ type Blob struct {
 type File struct {
 	store.Staged
 	Rows int64 `json:"rows"`
+	// SealedBy is the worker whose seal a plan has kept. It may be an earlier one than the checkpoint's, or that of a closed rank.
+	SealedBy wire.Incarnation `json:"sealed_by,omitempty"`
 }

@@ -9,7 +9,7 @@ import (
 // version is that of the log's format. Raise it with any change that another
 // release would misread. Every version must keep an entry's hash and this number
 // where they are, so that an entry of another can be told from a damaged one.
-const version = 6
+const version = 7
 
 // oldestVersion is the first whose entries mean the same in this one.
 const oldestVersion = 4

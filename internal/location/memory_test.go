@@ -140,8 +140,16 @@ func (b *bucket) pass(ctx context.Context) error {
 	return nil
 }
 
+// sealing is what a coordinator never does with an upload.
+type sealing interface {
+	ExpectSeals()
+	CanSeal(int) bool
+	Seal(bool) func() (store.Staged, error)
+}
+
 type upload struct {
 	bytes.Buffer
+	sealing
 	in          *bucket
 	key, handle string
 	// conflicts is set once its key has held an object. S3 then never completes it.

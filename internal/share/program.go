@@ -79,6 +79,14 @@ func Attach(p lockstep.Program) lockstep.Program {
 			return p.Ahead(saved)
 		}
 	}
+	if p.Deal != nil {
+		attached.Deal = func(saved *lockstep.Saved) (lockstep.Dealer, error) {
+			if _, err := unwrap(saved); err != nil {
+				return nil, err
+			}
+			return p.Deal(saved)
+		}
+	}
 	if p.Step != nil {
 		attached.Step = func(ctx context.Context, r *lockstep.Round) error {
 			state, err := receive(ctx, r)

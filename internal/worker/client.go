@@ -82,6 +82,8 @@ type coordinatorClient struct {
 	// again on every new connection, since it may have been lost with the old one.
 	outcome     *control.Up
 	revocations control.Revocations
+	// seals are those of the last attempt that has had any. They too are sent on every connection.
+	seals []control.Up
 }
 
 // connect finds a coordinator, and returns its welcome. It returns nil if the worker is
@@ -267,7 +269,7 @@ func (c *coordinatorClient) use(ctx context.Context, conn *controlConn) {
 			}
 		}
 	})
-	if outcome != nil {
+	if c.sendSeals(conn); outcome != nil {
 		c.send(*outcome)
 	}
 }
@@ -322,9 +324,16 @@ func (c *coordinatorClient) stayConnected(ctx context.Context) error {
 // send sends a message that may be lost. One that is too large to send fails the job.
 func (c *coordinatorClient) send(up control.Up) {
 	conn := c.current()
+	if up.Done != nil {
+		c.sendSeals(conn)
+	}
+	c.sendOn(conn, up)
+}
+
+func (c *coordinatorClient) sendOn(conn *controlConn, up control.Up) {
 	switch err := control.Write(conn.tls, up); {
 	case errors.Is(err, control.ErrTooLarge):
-		reason := fmt.Sprintf("rank %d's checkpoint, with its report, is %v: report less, and save the rest as state", c.invocation.Rank, err)
+		reason := fmt.Sprintf("rank %d's checkpoint with its report, or a seal with its note, is %v: report less, and save the rest as state", c.invocation.Rank, err)
 		c.sendOutcome(control.Up{Attempt: up.Attempt, Failure: &control.Failure{Recovery: control.Fail, Reason: reason}})
 	case err != nil:
 		control.Reset(conn.tcp)
@@ -337,6 +346,33 @@ func (c *coordinatorClient) sendOutcome(up control.Up) {
 	c.outcome = &up
 	c.mu.Unlock()
 	c.send(up)
+}
+
+// sendSeal numbers a seal, and sends it.
+func (c *coordinatorClient) sendSeal(attempt wire.Attempt, s *control.Seal) {
+	c.mu.Lock()
+	if len(c.seals) > 0 && c.seals[0].Attempt != attempt {
+		c.seals = nil
+	}
+	s.Number = len(c.seals)
+	c.seals = append(c.seals, control.Up{Attempt: attempt, Seal: s})
+	c.mu.Unlock()
+	c.sendSeals(c.current())
+}
+
+// sendSeals sends, in order, those that a connection has not had.
+func (c *coordinatorClient) sendSeals(conn *controlConn) {
+	conn.sealing.Lock()
+	defer conn.sealing.Unlock()
+	c.mu.Lock()
+	seals := c.seals
+	c.mu.Unlock()
+	if len(seals) > 0 && seals[0].Attempt != conn.sealed {
+		conn.sealed, conn.seals = seals[0].Attempt, 0
+	}
+	for ; conn.seals < len(seals); conn.seals++ {
+		c.sendOn(conn, seals[conn.seals])
+	}
 }
 
 // close tells the coordinator that the worker has ended.

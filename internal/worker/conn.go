@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,11 @@ type controlConn struct {
 	tls     *tls.Conn
 	broken  chan struct{}
 	readAt  atomic.Pointer[time.Time]
+
+	// sealing is held while seals are sent. sealed is the attempt of the last that was, and seals how many of that attempt's were.
+	sealing sync.Mutex
+	sealed  wire.Attempt
+	seals   int
 }
 
 // timedReader notes when a connection last gave data.

@@ -110,3 +110,11 @@ func (u sharedUpload) Finish() (store.Staged, error) {
 	staged, err := u.Upload.Finish()
 	return staged, u.directory.explain(err)
 }
+
+func (u sharedUpload) Seal(last bool) func() (store.Staged, error) {
+	wait := u.Upload.Seal(last)
+	return func() (store.Staged, error) {
+		staged, err := wait()
+		return staged, u.directory.explain(err)
+	}
+}

@@ -34,6 +34,14 @@ func (u upload) Finish() (store.Staged, error) {
 	return staged, u.round.unlessUploadLost(u.key, err)
 }
 
+func (u upload) Seal(last bool) func() (store.Staged, error) {
+	wait := u.Upload.Seal(last)
+	return func() (store.Staged, error) {
+		staged, err := wait()
+		return staged, u.round.unlessUploadLost(u.key, err)
+	}
+}
+
 // unlessUploadLost returns err, or a failure that names the upload if err says that the store has lost it.
 func (r *Round) unlessUploadLost(key string, err error) error {
 	if !errors.Is(err, store.ErrNotFound) {

@@ -87,10 +87,21 @@ type Upload interface {
 	// Flush starts to send what is buffered, if that is at least a third of a part. It does so
 	// later if the client's FlushInterval has not passed, and returns at once.
 	Flush()
+	// ExpectSeals has the upload keep back enough of each spurt for a seal, and send its parts
+	// a few at a time, so that they become durable one after another and not all at the end.
+	ExpectSeals()
+	// CanSeal reports whether, after so many more bytes, there could be a seal that is not the last.
+	// In S3 that takes 5 MiB since the last part, and no part that waits for the FlushInterval.
+	CanSeal(more int) bool
+	// Seal ends a part. wait returns, once it is durable, what has been written until now as an object
+	// by itself: publishing that leaves out whatever follows. Only one of an upload's seals can be published.
+	// Nothing can be written after the last seal, nor after one that was too small.
+	Seal(last bool) (wait func() (Staged, error))
 	// Finish returns once all that was written is durable.
 	Finish() (Staged, error)
 	// Abort gives the upload up, without waiting for S3 to remove its parts. If
-	// that fails, they stay until Discard. After Finish it does nothing.
+	// that fails, they stay until Discard. After Finish it does nothing. Once a
+	// seal is durable it only stops the sending, since that seal may yet be published.
 	Abort()
 }
 
@@ -102,6 +113,8 @@ type Staged struct {
 	Handle string `json:"handle"` // where it waits, in the store's own terms
 	// Sums let a bucket recheck it without sending it back. One that has none is read.
 	Sums string `json:"sums,omitempty"`
+	// Open says that it is a seal of an upload that may go on, even while it is published.
+	Open bool `json:"open,omitempty"`
 }
 
 // ID tells an upload from every other. It is the first word of its Handle.

@@ -13,7 +13,7 @@ func (j *judge) checkClosed(e *entry) {
 			open++
 			continue
 		}
-		empty := len(c.objects()) == 0 && c.Report == nil && c.Sent == totals{} && c.Received == totals{}
+		empty := len(c.unsealed().objects()) == 0 && c.Report == nil && c.Sent == totals{} && c.Received == totals{}
 		j.require(EveryRankHere, empty, "%v closes rank %d, and saves some of its work", save.Attempt, rank)
 		j.require(SingleHolder, c.Incarnation <= h.floor(rank), "%v closes rank %d below %x, which the log has not barred", save.Attempt, rank, c.Incarnation)
 	}

@@ -35,6 +35,7 @@ type eventIndex struct {
 	accepted map[acceptance]observation
 	closed   map[acceptance]bool
 	passed   map[rankIn][]observation
+	sealed   map[work][]Object
 	// allFinished is, by save entry and file, when its last checkpoint was made.
 	allFinished map[[2]int]time.Time
 	// disturbed is set if there was any fault or replacement.
@@ -80,7 +81,7 @@ func (j *judge) indexEvents() {
 	*s = eventIndex{
 		admitted: map[Holder]bool{}, opened: map[Attempt]bool{}, finished: map[work]observation{},
 		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{},
-		closed: map[acceptance]bool{}, passed: map[rankIn][]observation{},
+		closed: map[acceptance]bool{}, passed: map[rankIn][]observation{}, sealed: map[work][]Object{},
 	}
 	issued := map[uint64]bool{}
 	j.each(func(e Event, at timestamp) {
@@ -92,6 +93,9 @@ func (j *judge) indexEvents() {
 			s.opened[e.Attempt] = true
 		case "finished":
 			s.finished[work{e.Holder, e.Attempt}] = observation{at, e.Checkpoint}
+		case "sealed":
+			w := work{e.Holder, e.Attempt}
+			s.sealed[w] = append(s.sealed[w], e.Checkpoint...)
 		case "accepted":
 			s.accepted[acceptance{work{e.Holder, e.Attempt}, e.Epoch}] = observation{at, e.Checkpoint}
 		case "closed":
@@ -115,13 +119,21 @@ func (j *judge) checkSaves() {
 	for _, e := range j.log.everySave() {
 		for rank, c := range e.Save.Checkpoints {
 			w := work{Holder{rank, c.Incarnation}, e.Save.Attempt}
+			kept := map[string]bool{}
+			for _, f := range c.Files {
+				if by := (work{Holder{rank, f.SealedBy}, w.Attempt}); f.SealedBy != 0 {
+					kept[f.Key] = true
+					j.witness(Durability, slices.Contains(j.seen.sealed[by], f.Object), "%v is saved with %d bytes of %s, which %v never sealed", w.Attempt, f.Size, f.Key, by.Holder)
+				}
+			}
 			if c.Closed {
 				j.witness(Fence, j.seen.closed[acceptance{w, e.epoch}], "entry %d does without rank %d, which coordinator %d never closed", e.Number, rank, e.epoch)
 				continue
 			}
 			made, ok := j.seen.finished[w]
 			if j.witness(Durability, ok, "%v is saved, but %v never finished it", w.Attempt, w.Holder) {
-				j.require(Durability, sameObjects(made.objects, c.objects()), "%v is saved with another checkpoint than %v made", w.Attempt, w.Holder)
+				whole := slices.DeleteFunc(slices.Clone(made.objects), func(o Object) bool { return kept[o.Key] })
+				j.require(Durability, sameObjects(whole, c.unsealed().objects()), "%v is saved with another checkpoint than %v made", w.Attempt, w.Holder)
 				if key := [2]int{e.Number, made.file}; made.time.After(j.seen.allFinished[key]) {
 					j.seen.allFinished[key] = made.time
 				}

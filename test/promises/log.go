@@ -75,10 +75,17 @@ func (c checkpoint) objects() []Object {
 	return objects
 }
 
+// unsealed returns the checkpoint without the files that a plan has kept from seals.
+func (c checkpoint) unsealed() checkpoint {
+	c.Files = slices.DeleteFunc(slices.Clone(c.Files), func(f stagedFile) bool { return f.SealedBy != 0 })
+	return c
+}
+
 type stagedFile struct {
 	Object
-	Handle string
-	Rows   int64
+	Handle   string
+	Rows     int64
+	SealedBy uint64 `json:"sealed_by"`
 }
 
 // upload is the multipart upload in which the file waits on S3.

@@ -11,8 +11,9 @@ type attemptState struct {
 	checkpoints []*joblog.Checkpoint // by rank
 	// finished counts those that came from workers, and so not those of closed ranks.
 	finished int
-	calls    callOrder
-	loss     workerLoss
+	sealBook
+	calls callOrder
+	loss  workerLoss
 	// deferredRedo is a call for a redo that came before the round was opened again, or while the next was planned.
 	deferredRedo *control.Failure
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/build"
+	"lockstep/internal/joblog"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
@@ -26,6 +27,8 @@ type Config struct {
 	MaxCost      float64
 	Coordinators []string
 	Platform     launch.Config
+	// NewDealer, if not nil, returns the dealer of an attempt with some plan, or nil.
+	NewDealer func(*joblog.Plan) Dealer
 
 	// These say how this coordinator has come to be in charge, and what it was told of the earlier ones.
 	Job                     wire.Job

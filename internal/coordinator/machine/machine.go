@@ -4,7 +4,7 @@
 //
 // The invariants:
 //
-//   - A rank has at most one holder, and only the holder's checkpoint is taken.
+//   - A rank has at most one holder, and only the holder's checkpoint and seals are taken.
 //   - A round is saved by one log entry, written once every rank's checkpoint
 //     is durable and what the ranks sent adds up to what they received.
 //     A rank that is closed has an empty one: see absent.go.
@@ -30,6 +30,7 @@ import (
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/internal/report/event"
+	"lockstep/store"
 )
 
 // Conn names one connection from a worker. Zero is none.
@@ -66,6 +67,8 @@ type (
 	Plan struct {
 		Last *joblog.Plan
 		Save *joblog.Save
+		// Seals are those of the attempt that Save is of.
+		Seals []Seal
 		// Absent are the ranks that it should give nothing.
 		Absent []wire.Rank
 		// Crashed says that Last is to be replaced because a step has ended its worker.
@@ -73,6 +76,8 @@ type (
 	}
 	// Append writes the next log entry. The answer is Appended, and no other comes before that.
 	Append struct{ Entry joblog.Entry }
+	// Discard removes uploads that can no longer count. It has no answer.
+	Discard struct{ Uploads []store.Staged }
 	// Publish makes the committed files appear. If one is lost, the answer is FileLost.
 	Publish struct{}
 	// End gives up on the job.
@@ -223,6 +228,8 @@ func (m *Machine) Message(c Conn, up control.Up) {
 	case m.phase == over:
 	case up.Ask != nil:
 		m.onAsk(r, up.Attempt, *up.Ask)
+	case up.Seal != nil:
+		m.onSeal(r, up.Attempt, up.Seal)
 	case up.Done != nil:
 		m.onDone(r, up.Attempt, up.Done)
 	case up.Failure != nil:

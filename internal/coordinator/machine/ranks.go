@@ -85,6 +85,8 @@ type holder struct {
 	toldUnfinished int
 	toldRested     wire.Attempt
 	toldMissing    control.RankSet
+	// order is the dealer's last for it.
+	order *control.Order
 
 	heartbeat        control.Heartbeat
 	heartbeatAttempt wire.Attempt
@@ -212,6 +214,7 @@ func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (r
 	default:
 		m.tickets.skipPast(claim.Incarnation)
 		m.wasFull = m.wasFull || hello.FullRoster
+		m.dropStaleSeals(r, claim.Incarnation)
 		m.dropStaleCheckpoint(r, claim.Incarnation)
 		m.vacate(r, "a later incarnation holds its rank")
 		if s.uncountedSuccessor {
@@ -281,6 +284,7 @@ func (m *Machine) assign(p wire.Peer, worker holder, how event.Kind) {
 	if !m.gathered && m.arrivals == len(m.ranks) {
 		m.onGathered()
 	}
+	m.deal() // It may wait for its first order.
 }
 
 // welcome binds a holder to a connection, and sends it all that it may have missed.
@@ -302,6 +306,7 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 		}
 	case m.phase == running:
 		m.send(r, control.Down{Roster: m.roster(), Missing: m.missingNews(&s.holder), Start: m.start(r)})
+		m.repeatOrder(r)
 	default:
 		m.send(r, control.Down{Roster: m.roster()})
 	}

@@ -69,6 +69,7 @@ func (m *Machine) inheritRevocations(list []control.Revocation) {
 			continue
 		}
 		m.revoke(v.Rank, v.Floor)
+		m.dropStaleSeals(v.Rank, v.Floor)
 		s, dropped := &m.ranks[v.Rank], m.dropStaleCheckpoint(v.Rank, v.Floor)
 		s.inherited = true
 		switch {

@@ -43,6 +43,10 @@ func (m *Machine) open() {
 		}
 	}
 	m.changes = nil
+	if m.config.NewDealer != nil {
+		m.attempt.dealer = m.config.NewDealer(m.log.Plan)
+		m.deal()
+	}
 }
 
 func (m *Machine) whyPlanIsUnfit() string {
@@ -67,7 +71,7 @@ func (m *Machine) replan(last *joblog.Plan, reason string) {
 
 func (m *Machine) start(r wire.Rank) *control.Start {
 	start := &control.Start{
-		Attempt: m.log.Attempt, Opener: m.log.OpenerOf(m.log.Attempt), Common: m.log.Plan.Common, Share: m.shareOf(r), MayClose: m.mayClose(),
+		Attempt: m.log.Attempt, Opener: m.log.OpenerOf(m.log.Attempt), Common: m.log.Plan.Common, Share: m.shareOf(r), MayClose: m.mayClose(), FirstFile: m.attempt.nextFiles[r],
 		Replay: m.attempt.checkpoints[r] != nil, Replaced: m.ranks[r].lostWorker, AfterLoss: m.attempt.loss.reason != "", Milestone: m.commonMilestone(r),
 	}
 	if m.gathered {
@@ -138,7 +142,7 @@ func (m *Machine) saveRound() {
 	if !m.mayHaveRunTwice() {
 		m.ranOnce = &save.Attempt
 	}
-	m.do(Plan{Last: m.log.Plan, Save: save, Absent: m.absentRanks()})
+	m.do(Plan{Last: m.log.Plan, Save: save, Seals: m.attempt.seals, Absent: m.absentRanks()})
 }
 
 func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failure) {
@@ -231,6 +235,10 @@ func (m *Machine) Planned(next *joblog.Plan) {
 		m.saving = nil
 		m.onRedo(m.attempt.deferredRedo)
 	case m.saving != nil:
+		if err := m.attempt.keep(next.Keep, m.saving); err != nil {
+			m.fail(err.Error())
+			return
+		}
 		if m.enforceMaxRows(func() int64 { return m.log.RowsAfter(m.saving, next) }) {
 			return
 		}
@@ -302,6 +310,9 @@ func (m *Machine) Appended(e joblog.Entry) {
 
 // leaveAttempt goes on from the attempt that a Save or a Redo has ended.
 func (m *Machine) leaveAttempt(attempt wire.Attempt, e joblog.Entry) {
+	if unkept := m.attempt.unkept(e); len(unkept.Uploads) > 0 {
+		m.do(unkept)
+	}
 	m.attempt = newAttempt(len(m.ranks))
 	for r := range m.ranks {
 		m.ranks[r].milestone, m.ranks[r].post = nil, nil

@@ -97,6 +97,7 @@ func (m *Machine) Tick() {
 	m.callRoll()
 	m.goOnWithoutAbsent()
 	m.closeAbsent()
+	m.deal()
 	m.yieldIfStuck()
 	m.announceRevocations()
 	m.logFloors()

@@ -50,6 +50,7 @@ func (w *Writer) NewStream() *Stream {
 // Write takes rows with all of the layout's columns, and keeps no reference to b.
 func (s *Stream) Write(b *columnar.Batch) error {
 	s.writer.round.Produce(int64(b.Rows()))
+	s.writer.taken.Add(int64(b.Rows()))
 	s.stored.Columns = s.stored.Columns[:0]
 	for _, leaf := range s.leaves {
 		s.stored.Columns = append(s.stored.Columns, b.Columns[leaf])

@@ -30,6 +30,8 @@ type Options struct {
 	MaySort bool
 	// Sorted says that the rows come from a sort, which may give one rank all the small partitions, and no other rank any.
 	Sorted bool
+	// Seals says that Seal will be called again and again.
+	Seals bool
 }
 
 // ErrScattered says that rows of so many partitions come in no order that their files are too many.
@@ -59,7 +61,7 @@ const (
 	endingAtOnce = 16
 )
 
-// A Writer is the files of one rank in one round. They count all together, or not at all.
+// A Writer is the files of one rank in one round. They count all together, by Commit or as far as a seal goes, or not at all.
 // Streams encode row groups, and it adds each to the open file of its partition.
 type Writer struct {
 	ctx     context.Context
@@ -67,6 +69,7 @@ type Writer struct {
 	layout  *Layout
 	options Options
 	bytes   atomic.Int64
+	taken   atomic.Int64                    // rows, by the Streams
 	encoder func() (*parquet.Writer, error) // of no file
 
 	known sync.Mutex
@@ -171,7 +174,13 @@ func (w *Writer) add(p *partition, sorted bool, put func(*parquet.Writer) error)
 func (w *Writer) end(f *file) {
 	delete(w.open, f.partition)
 	w.held -= f.held
-	w.ending.Go(f.end)
+	if !w.seals() {
+		w.ending.Go(f.end)
+	} else if err := f.close(); err != nil {
+		w.ending.Go(func() error { return err })
+	} else {
+		f.whole = new(f.out.End(f.rows))
+	}
 }
 
 // MoveTo ends the open files, and gives later ones another Position. The Streams must have been flushed.
@@ -217,12 +226,17 @@ func (w *Writer) Commit() (rows int64, err error) {
 		return 0, err
 	}
 	for _, f := range w.files {
+		if err := f.out.Finish(); err != nil {
+			return 0, err
+		}
+	}
+	for _, f := range w.files {
 		rows, err = rows+f.rows, cmp.Or(err, f.out.Commit(f.rows)) // which cannot fail any more
 	}
 	return rows, err
 }
 
-// Discard gives up all files, also those that are durable already.
+// Discard gives up all files, also those that are durable already. Seals that have been sent stay good.
 func (w *Writer) Discard() {
 	_ = w.ending.Wait()
 	for _, f := range w.files {
@@ -240,6 +254,7 @@ type file struct {
 	out                 *lockstep.File // nil while all is in head
 	bytes, groups, held int
 	rows, position      int64
+	whole               *lockstep.Prefix // or nil
 }
 
 func (f *file) Write(p []byte) (int, error) {
@@ -261,6 +276,9 @@ func (f *file) begin() (err error) {
 	}
 	w := f.writer
 	if f.out, err = w.round.OutputIn(w.ctx, f.partition.directory, f.position, ".parquet"); err == nil {
+		if w.seals() {
+			f.out.ExpectSeals()
+		}
 		_, err = f.out.Write(f.head)
 	}
 	f.head = nil
@@ -268,13 +286,17 @@ func (f *file) begin() (err error) {
 }
 
 func (f *file) end() error {
+	if err := f.close(); err != nil {
+		return err
+	}
+	return f.out.Finish()
+}
+
+func (f *file) close() error {
 	if err := f.parquet.Close(); err != nil {
 		return err
 	}
 	f.rows, _ = f.parquet.Written()
 	f.parquet = nil
-	if err := f.begin(); err != nil {
-		return err
-	}
-	return f.out.Finish()
+	return f.begin()
 }

@@ -104,6 +104,7 @@ type Writer struct {
 	index        []byte               // of a bare file, whose rows have some size
 	size         int64
 	written      int64
+	sealedAt     int64 // where the last footer ends
 	err          error
 }
 
@@ -194,7 +195,35 @@ func (w *Writer) Close() error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var tail []byte
+	if w.sealedAt != w.written {
+		w.put(w.tail())
+	}
+	err := w.err
+	w.err = cmp.Or(err, errors.New("the Parquet file is closed"))
+	return err
+}
+
+// Seal writes a footer for the row groups so far, so that the bytes up to here are a whole file. More row groups may follow,
+// and no reader of the longer file then looks at this footer. Rows that the RowGroupWriters hold are not in it. It is goroutine-safe.
+func (w *Writer) Seal() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.sealedAt != w.written {
+		w.put(w.tail())
+		w.sealedAt = w.written
+	}
+	return w.err
+}
+
+// Unsealed returns the bytes that have been written since the last seal, and about how many the next would add. It is goroutine-safe.
+func (w *Writer) Unsealed() (bytes, footer int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.written - w.sealedAt, int64(len(w.tail()))
+}
+
+// tail returns what ends the file: the pages' offsets, and the footer.
+func (w *Writer) tail() (tail []byte) {
 	for i := range w.indexes {
 		c, at := &w.footer.RowGroups[i/len(w.schema.Leaves)].Columns[i%len(w.schema.Leaves)], len(tail)
 		tail = safethrift.Append(tail, &w.indexes[i])
@@ -204,12 +233,9 @@ func (w *Writer) Close() error {
 	tail = safethrift.Append(tail, &w.footer)
 	tail = append(binary.LittleEndian.AppendUint32(tail, uint32(len(tail)-at)), magic...)
 	if w.footerChecksum {
-		tail = slices.Concat(WithFooterChecksum(tail)...)
+		return slices.Concat(WithFooterChecksum(tail)...)
 	}
-	w.put(tail)
-	err := w.err
-	w.err = cmp.Or(err, errors.New("the Parquet file is closed"))
-	return err
+	return tail
 }
 
 func (w *Writer) put(b []byte) {

@@ -201,7 +201,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 	c := coordinator.Coordinator{
 		Config: config, Build: f.shown(config), Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
 		Listener: listener, Address: f.advertised(listener.Addr().String()),
-		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan,
+		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan, Deal: programs[i].Deal,
 	}
 	spareMemory(&c)
 	return c.Run(ctx)

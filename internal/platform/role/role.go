@@ -12,6 +12,7 @@ import (
 
 	"lockstep/internal/build"
 	"lockstep/internal/coordinator"
+	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/worker"
@@ -42,6 +43,7 @@ type Program struct {
 	Inputs        func(context.Context, coordinator.Config) ([]joblog.Input, error)
 	Ahead         func(coordinator.Config) []store.Object
 	Plan          coordinator.Planner
+	Deal          func(coordinator.Config, *joblog.Plan) machine.Dealer
 }
 
 // Requested reports whether a process with these arguments was started as a part of a job.

@@ -53,6 +53,7 @@ const (
 	Fencing  Kind = "fencing"  // it learned of Peer, and takes nothing from that rank's earlier incarnations
 	Used     Kind = "used"     // it used its first batch of this attempt from Peer, whose frame named attempt Stamp (only when auditing)
 	Dropped  Kind = "dropped"  // the first frame from Peer that it dropped for Reason in this attempt
+	Sealed   Kind = "sealed"   // the beginnings of files that Checkpoint names are durable, and can count by themselves
 	Stepped  Kind = "stepped"  // the step returned; the checkpoint may not be durable yet
 	Finished Kind = "finished" // its Checkpoint is durable
 	Left     Kind = "left"     // it is ending, for Reason

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,8 +28,10 @@ type Part struct {
 type sink interface {
 	// Write makes a part durable. Calls run concurrently, in any order.
 	Write(ctx context.Context, p Part) error
-	// Handle names the parts written, for Publish.
-	Handle() string
+	// Handle names the first parts, which have been written, for Publish.
+	Handle(parts int) string
+	// LeastPart is the size below which a part must be the last.
+	LeastPart() int64
 	// Remove gives the parts up, as far as it can and without waiting for S3: Discard gets the rest.
 	Remove()
 }
@@ -37,8 +40,8 @@ type sink interface {
 type Summer interface {
 	// Add takes the next part, which is in use until the channel is closed.
 	Add(data [][]byte) <-chan struct{}
-	// Finish is for when the last part has been summed.
-	Finish() string
+	// SoFar returns a function that waits for the Sums of the parts that have been added until now.
+	SoFar() func() string
 }
 
 // Upload cuts what is written into parts and hands them to a sink in the
@@ -54,16 +57,29 @@ type Upload struct {
 	sending sync.WaitGroup
 	ended   sync.Once
 
-	mu      sync.Mutex // for the rest, which a flush that was put off changes too
-	size    int64
-	filling Part
-	flushed bool // at any time
-	// No flush sends a part before due. putOff says that one waits for that time.
+	mu                    sync.Mutex // for the rest, which a flush that was put off changes too
+	size                  int64
+	filling               Part
+	flushed, expectsSeals bool // at any time
+	// No flush or seal sends a part before due. putOff says that a flush waits for that time.
 	due    time.Time
 	putOff bool
+	// latest is the last part that was cut off, and firstSeal the last of the first seal.
+	latest, firstSeal *transfer
+	full              bool // after the last seal
 }
 
-var errUploadEnded = errors.New("the upload has ended")
+// A transfer is the sending of a part.
+type transfer struct {
+	started chan struct{}
+	ended   chan struct{} // closed once those before it have ended too
+	durable bool          // with all before it
+}
+
+var (
+	errUploadEnded = errors.New("the upload has ended")
+	errAfterLast   = errors.New("the upload has had its last seal")
+)
 
 // NewUpload returns an Upload that sends its parts to a sink. sums may be nil.
 func NewUpload(ctx context.Context, c *request.Client, key string, to sink, sums Summer) contract.Upload {
@@ -74,6 +90,9 @@ func NewUpload(ctx context.Context, c *request.Client, key string, to sink, sums
 func (u *Upload) Write(p []byte) (int, error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if u.full {
+		return 0, cmp.Or(context.Cause(u.ctx), errAfterLast)
+	}
 	written := 0
 	for written < len(p) && u.ctx.Err() == nil {
 		used := int((u.size - u.filling.Offset) % request.ChunkSize)
@@ -86,8 +105,8 @@ func (u *Upload) Write(p []byte) (int, error) {
 		_, _ = u.hash.Write(piece) // never fails
 		written += len(piece)
 		u.size += int64(len(piece))
-		if u.isFull() {
-			u.send(u.budget.PartSize)
+		if size, full := u.fullPart(); full {
+			u.send(size, 0)
 		}
 	}
 	return written, context.Cause(u.ctx)
@@ -95,13 +114,17 @@ func (u *Upload) Write(p []byte) (int, error) {
 
 func (u *Upload) buffered() int64 { return u.size - u.filling.Offset }
 
-// isFull reports whether a part must be cut off. A writer that flushes comes in spurts, and the rest of one that
-// was too small to flush would wait for all of the next. So its part is cut off only if that leaves enough.
-func (u *Upload) isFull() bool {
-	if u.flushed {
-		return u.buffered() == u.budget.LongestPart
+// fullPart returns the part that must be cut off, if one must. A writer that flushes or seals comes in spurts, and the
+// rest of one that was too small for that would wait for all of the next. So its part is cut off only if that leaves enough.
+func (u *Upload) fullPart() (size int64, full bool) {
+	switch b := u.budget; {
+	case u.expectsSeals:
+		return min(b.PartSize, max(b.LongestSealed-request.SmallestPart, request.SmallestPart)), u.buffered() >= b.LongestSealed
+	case u.flushed:
+		return b.PartSize, u.buffered() == b.LongestPart
+	default:
+		return b.PartSize, u.buffered() == b.PartSize
 	}
-	return u.buffered() == u.budget.PartSize
 }
 
 func (u *Upload) Flush() {
@@ -116,7 +139,7 @@ func (u *Upload) flush() {
 	switch wait := time.Until(u.due); {
 	case u.putOff || u.ctx.Err() != nil || u.buffered() < request.LeastFlushed(u.budget.PartSize):
 	case wait <= 0:
-		u.send(u.buffered())
+		u.send(u.buffered(), 0)
 	default:
 		u.putOff = true
 		time.AfterFunc(wait, func() {
@@ -128,27 +151,32 @@ func (u *Upload) flush() {
 	}
 }
 
-// send hands over a part of some size, once the client has room for it. That is whole chunks, or all that is buffered.
-func (u *Upload) send(size int64) {
+// send hands over a part of some size, once the client has room for it, to be sent after a delay. That is whole chunks, or all that is buffered.
+func (u *Upload) send(size int64, delay time.Duration) {
 	p, n := u.filling, (size+request.ChunkSize-1)/request.ChunkSize
 	u.filling = Part{Index: p.Index + 1, Offset: p.Offset + size, Data: slices.Clone(p.Data[n:])}
 	p.Data = p.Data[:n]
-	if u.budget.Parts.Take(u.ctx, false) != nil {
+	before, t := u.latest, &transfer{started: make(chan struct{}), ended: make(chan struct{})}
+	u.latest = t
+	start := time.Now().Add(delay)
+	if !u.takeRoom(size) {
+		close(t.started)
+		close(t.ended)
 		return
 	}
-	if u.budget.PartBytes.Acquire(u.ctx, size) != nil {
-		u.budget.Parts.Give()
-		return
-	}
-	u.due = time.Now().Add(u.budget.FlushInterval)
+	u.due = time.Now().Add(max(max(time.Until(start), 0)+u.budget.FlushInterval, time.Until(u.due)))
 	var summed <-chan struct{}
 	if u.sums != nil {
 		summed = u.sums.Add(p.Data)
 	}
+	inLane := u.expectsSeals
 	u.sending.Go(func() {
-		defer u.budget.Parts.Give()
-		defer u.budget.PartBytes.Release(size)
-		if err := u.Sink.Write(u.ctx, p); err != nil {
+		defer close(t.ended)
+		if before != nil {
+			<-before.started
+		}
+		err := u.write(p, t, start, inLane)
+		if err != nil {
 			u.cancel(err)
 		}
 		if summed != nil {
@@ -157,28 +185,102 @@ func (u *Upload) send(size int64) {
 		for _, chunk := range p.Data {
 			Chunks.Put((*[request.ChunkSize]byte)(chunk[:request.ChunkSize]))
 		}
+		u.budget.PartBytes.Release(size)
+		u.budget.Parts.Give()
+		t.durable = err == nil && (before == nil || before.wait())
 	})
 	if u.budget.OnePart {
 		u.sending.Wait()
 	}
 }
 
+func (u *Upload) takeRoom(size int64) bool {
+	if u.budget.Parts.Take(u.ctx, false) != nil {
+		return false
+	}
+	if u.budget.PartBytes.Acquire(u.ctx, size) != nil {
+		u.budget.Parts.Give()
+		return false
+	}
+	return true
+}
+
+func (u *Upload) write(p Part, t *transfer, start time.Time, inLane bool) (err error) {
+	if delay := time.Until(start); delay > 0 {
+		err = request.Sleep(u.ctx, delay)
+	}
+	if err == nil && inLane {
+		if err = u.budget.Lanes.Take(u.ctx, false); err == nil {
+			defer u.budget.Lanes.Give()
+		}
+	}
+	if close(t.started); err != nil {
+		return err
+	}
+	return u.Sink.Write(u.ctx, p)
+}
+
+func (t *transfer) wait() (durable bool) {
+	<-t.ended
+	return t.durable
+}
+
+func (u *Upload) ExpectSeals() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.expectsSeals = true
+}
+
+func (u *Upload) CanSeal(more int) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return !u.full && u.buffered()+int64(more) >= u.Sink.LeastPart() && time.Until(u.due) <= u.budget.FlushInterval
+}
+
+func (u *Upload) Seal(last bool) func() (contract.Staged, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	wait := u.seal(last)
+	u.firstSeal = cmp.Or(u.firstSeal, u.latest)
+	return wait
+}
+
+func (u *Upload) seal(last bool) func() (contract.Staged, error) {
+	u.full = u.full || last
+	if u.buffered() > 0 || u.latest == nil {
+		delay := time.Until(u.due)
+		if u.full = u.full || u.buffered() < u.Sink.LeastPart(); u.full {
+			delay = 0
+		}
+		if u.ctx.Err() != nil { // Abort has dropped what was buffered.
+			return func() (contract.Staged, error) { return contract.Staged{}, context.Cause(u.ctx) }
+		}
+		u.send(u.buffered(), delay)
+	}
+	t, parts, sums := u.latest, u.filling.Index, func() string { return "" }
+	staged := contract.Staged{Key: u.key, Size: u.size, Hash: contract.HashText(u.hash), Open: !u.full}
+	if u.sums != nil && u.size > smallObject {
+		sums = u.sums.SoFar()
+	}
+	return sync.OnceValues(func() (contract.Staged, error) {
+		if !t.wait() {
+			return contract.Staged{}, context.Cause(u.ctx)
+		}
+		staged.Handle, staged.Sums = u.Sink.Handle(parts), sums()
+		return staged, nil
+	})
+}
+
 func (u *Upload) Finish() (contract.Staged, error) {
 	u.mu.Lock()
-	if len(u.filling.Data) > 0 || u.size == 0 {
-		u.send(u.buffered())
-	}
+	wait := u.seal(true)
 	u.mu.Unlock()
-	u.sending.Wait()
-	if err := context.Cause(u.ctx); err != nil {
+	staged, err := wait()
+	if err = cmp.Or(context.Cause(u.ctx), err); err != nil {
 		u.Abort()
 		return contract.Staged{}, err
 	}
 	u.ended.Do(func() { u.cancel(errUploadEnded) })
-	staged := contract.Staged{Key: u.key, Size: u.size, Hash: contract.HashText(u.hash), Handle: u.Sink.Handle()}
-	if u.sums != nil && u.size > smallObject {
-		staged.Sums = u.sums.Finish()
-	}
 	return staged, nil
 }
 
@@ -187,8 +289,10 @@ func (u *Upload) Abort() {
 		u.cancel(errUploadEnded)
 		u.mu.Lock()
 		u.filling.Data = nil
+		sealed := u.firstSeal
 		u.mu.Unlock()
-		u.sending.Wait()
-		u.Sink.Remove()
+		if u.sending.Wait(); sealed == nil || !sealed.wait() {
+			u.Sink.Remove()
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -22,9 +23,10 @@ type slowSink struct {
 	mu             sync.Mutex
 	mebibytes      [16]int64 // by part
 	held, mostHeld int64
+	removed        bool
 }
 
-func (s *slowSink) Write(_ context.Context, p Part) error {
+func (s *slowSink) Write(ctx context.Context, p Part) error {
 	size := request.TotalSize(p.Data)
 	if !bytes.Equal(slices.Concat(p.Data...), s.written[p.Offset:][:size]) {
 		s.Errorf("part %d has other bytes", p.Index)
@@ -32,15 +34,16 @@ func (s *slowSink) Write(_ context.Context, p Part) error {
 	s.mu.Lock()
 	s.mebibytes[p.Index], s.held, s.mostHeld = size>>20, s.held+size, max(s.mostHeld, s.held+size)
 	s.mu.Unlock()
-	time.Sleep(time.Second)
+	err := request.Sleep(ctx, time.Second)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.held -= size
-	return nil
+	return err
 }
 
-func (*slowSink) Handle() string { return "" }
-func (*slowSink) Remove()        {}
+func (*slowSink) Handle(parts int) string { return strconv.Itoa(parts) }
+func (*slowSink) LeastPart() int64        { return request.SmallestPart }
+func (s *slowSink) Remove()               { s.removed = true }
 
 func TestASpurtThatIsFlushedLeavesNothingBehindIfThereIsMemoryForIt(t *testing.T) {
 	spurts, data := []int{5, 7, 9, 12, 9, 1}, make([]byte, 43<<20)
@@ -91,4 +94,84 @@ func TestFlushesKeepTheirIntervalWithoutHoldingUpTheWriter(t *testing.T) {
 			t.Errorf("the upload has %d bytes: %v", staged.Size, err)
 		}
 	})
+}
+
+func TestEverySpurtOfFiveMebibytesCanBeSealedOnceItsPartsAreDurable(t *testing.T) {
+	spurts, data := []int{6, 12, 5, 19}, make([]byte, 42<<20)
+	_, _ = rand.Read(data)
+	synctest.Test(t, func(t *testing.T) {
+		to, size := &slowSink{T: t, written: data}, 0
+		u := NewUpload(t.Context(), request.NewClient(contract.Limits{LinkRate: 1e6, UploadMemory: 16 << 20}), "key", to, nil)
+		u.ExpectSeals()
+		for i, spurt := range spurts {
+			_, _ = u.Write(data[size:][:spurt<<20-10])
+			if can := u.CanSeal(0); can != (spurt > 5) || !u.CanSeal(10) {
+				t.Errorf("10 bytes short of %d MiB, CanSeal is %t", spurt, can)
+			}
+			size += spurt << 20
+			_, _ = u.Write(data[size-10 : size])
+			seal, err := u.Seal(false)()
+			if err != nil || to.held != 0 || seal.Hash != contract.Hash(data[:size]) || !seal.Open || seal.Handle != []string{"1", "3", "4", "7"}[i] {
+				t.Errorf("seal %d is %+v while %d bytes are on their way: %v", i, seal, to.held, err)
+			}
+		}
+		if want := [16]int64{6, 5, 7, 5, 5, 5, 9}; to.mebibytes != want {
+			t.Errorf("the parts have %v MiB, not %v", to.mebibytes, want)
+		}
+	})
+}
+
+func TestNothingFollowsASealThatIsTooSmallForAPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := NewUpload(t.Context(), request.NewClient(contract.Limits{}), "key", &slowSink{T: t, written: []byte("ab")}, nil)
+		_, _ = u.Write([]byte("a"))
+		seal, _ := u.Seal(false)()
+		if _, err := u.Write([]byte("b")); err == nil || seal.Open || seal.Size != 1 {
+			t.Errorf("a write follows %+v with the error %v", seal, err)
+		}
+	})
+}
+
+func TestAnUploadIsRemovedUnlessASealIsDurable(t *testing.T) {
+	data := make([]byte, 10<<20)
+	for _, after := range []time.Duration{time.Second / 2, 3 * time.Second / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			to := &slowSink{T: t, written: data}
+			u := NewUpload(t.Context(), request.NewClient(contract.Limits{FlushInterval: time.Minute}), "key", to, nil)
+			var waits []func() (contract.Staged, error)
+			for part := range slices.Chunk(data, 5<<20) {
+				_, _ = u.Write(part)
+				waits = append(waits, u.Seal(false))
+			}
+			time.Sleep(after)
+			u.Abort()
+			_, first := waits[0]()
+			if _, second := waits[1](); (first != nil) != to.removed || to.removed != (after < time.Second) || second == nil {
+				t.Errorf("after %v the seals have the errors %v and %v, and removed is %t", after, first, second, to.removed)
+			}
+		})
+	}
+}
+
+func TestSealsBecomeDurableInTurnAndKeepTheInterval(t *testing.T) {
+	data := make([]byte, 20<<20)
+	for interval, want := range map[time.Duration][]time.Duration{0: {1, 1, 2, 2}, 3 * time.Second: {1, 4, 7, 10}} {
+		synctest.Test(t, func(t *testing.T) {
+			u := NewUpload(t.Context(), request.NewClient(contract.Limits{LinkRate: 1e6, FlushInterval: interval}), "key", &slowSink{T: t, written: data}, nil)
+			u.ExpectSeals()
+			began := time.Now()
+			var waits []func() (contract.Staged, error)
+			for part := range slices.Chunk(data, 5<<20) {
+				if _, _ = u.Write(part); u.CanSeal(0) != (interval == 0 || len(waits) < 2) {
+					t.Errorf("with %d seals waiting, CanSeal is %t", len(waits), u.CanSeal(0))
+				}
+				waits = append(waits, u.Seal(false))
+			}
+			for i, wait := range waits {
+				if _, err := wait(); err != nil || time.Since(began) != want[i]*time.Second {
+					t.Errorf("with an interval of %v, seal %d took %v: %v", interval, i, time.Since(began), err)
+				}
+			}
+		})
+	}
 }

@@ -73,9 +73,11 @@ func (f stagedFile) Write(ctx context.Context, p backend.Part) error {
 	})
 }
 
-func (f stagedFile) Handle() string {
+func (f stagedFile) Handle(int) string {
 	return strings.TrimPrefix(f.name, f.directory.URL(backend.StagedDir)+"/")
 }
+
+func (stagedFile) LeastPart() int64 { return 0 }
 
 func (f stagedFile) Remove() { _ = os.Remove(f.name) }
 
@@ -87,13 +89,15 @@ func (d Directory) Publish(ctx context.Context, s contract.Staged) error {
 		return errThroughLink(name, d.URL(link))
 	}
 	err := d.client.RetryFile(ctx, &d.client.Writes, func() error {
-		err := d.checkFile(ctx, waitsAt(s), s, contract.ErrDamaged)
-		if err == nil {
-			err = os.MkdirAll(filepath.Dir(name), 0o777)
-		}
-		if err == nil {
-			err = os.Link(staged, name)
-		}
+		err := d.withWholeFile(ctx, s, func(key string, whole contract.Staged) error {
+			if err := d.checkFile(ctx, key, whole, contract.ErrDamaged); err != nil {
+				return err
+			}
+			if err := os.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+				return err
+			}
+			return os.Link(d.URL(key), name)
+		})
 		if missing(err) || errors.Is(err, fs.ErrExist) {
 			err = d.checkFile(ctx, s.Key, s, contract.ErrExists) // published before, perhaps
 		}
@@ -108,6 +112,9 @@ func (d Directory) Publish(ctx context.Context, s contract.Staged) error {
 		}
 		return unlessMissing(os.Remove(staged))
 	})
+	if err == nil && s.Open {
+		err = d.removeCopies(ctx, []contract.Staged{s})
+	}
 	if err != nil {
 		return fmt.Errorf("publishing %s: %w", name, err)
 	}
@@ -149,7 +156,12 @@ func (d Directory) checkFile(ctx context.Context, key string, s contract.Staged,
 		return err
 	}
 	defer f.Close()
-	if info, err := f.Stat(); err == nil && info.Size() == s.Size {
+	var content io.Reader = feedingReader{ctx, f}
+	mayGoOn := s.Open && key != s.Key
+	if mayGoOn {
+		content = io.LimitReader(content, s.Size)
+	}
+	if info, err := f.Stat(); err == nil && (info.Size() == s.Size || mayGoOn && info.Size() > s.Size) {
 		// Only its bytes show whose a visible file is.
 		if key != s.Key && !backend.Rechecks(ctx, false) {
 			return nil
@@ -165,7 +177,7 @@ func (d Directory) checkFile(ctx context.Context, key string, s contract.Staged,
 	chunk := backend.Chunks.Get().(*[request.ChunkSize]byte)
 	defer backend.Chunks.Put(chunk)
 	h := xxh3.New()
-	size, err := io.CopyBuffer(h, feedingReader{ctx, f}, chunk[:])
+	size, err := io.CopyBuffer(h, content, chunk[:])
 	if err == nil && s.Hash != "" && (size != s.Size || contract.HashText(h) != s.Hash) {
 		return mismatch
 	}
@@ -202,6 +214,9 @@ func (d Directory) Discard(ctx context.Context, uploads []contract.Staged) error
 		keys = append(keys, waitsAt(s))
 	}
 	err := d.Remove(ctx, keys)
+	if err == nil {
+		err = d.removeCopies(ctx, uploads)
+	}
 	// These go only if they are empty.
 	_ = syscall.Rmdir(d.URL(backend.StagedDir))
 	_ = syscall.Rmdir(d.URL(path.Dir(backend.StagedDir)))

@@ -72,6 +72,8 @@ type Budget struct {
 	PartBytes     *semaphore.Weighted // of those
 	PartSize      int64               // a multiple of ChunkSize
 	LongestPart   int64               // the same, for an upload that is flushed
+	LongestSealed int64               // the same, for one that is sealed
+	Lanes         PrioritySemaphore   // for the parts of those: a few fill the link, and more would only delay the first
 	OnePart       bool                // is all that there is memory for, so none is filled while one is sent
 	FlushInterval time.Duration
 	rate          float64 // of the link, or zero
@@ -110,12 +112,21 @@ func (c *Client) SetLimits(l contract.Limits) {
 	if longest > memory/3 {
 		longest = size
 	}
+	sealed := longest
+	if memory >= 3*SmallestPart {
+		sealed = max(longest, 2*SmallestPart)
+	}
+	lanes := connections
+	if l.LinkRate > 0 {
+		lanes = 1 + int(math.Ceil(2*float64(l.LinkRate)/ConnectionRate))
+	}
 	c.Reading.window.open(cmp.Or(float64(l.Window), math.Inf(1)))
 	c.Writing.window.open(cmp.Or(float64(l.Window), math.Inf(1)))
 	c.Budget.Store(&Budget{
 		Connections: newPrioritySemaphore(connections),
 		Parts:       newPrioritySemaphore(min(connections/2, int(memory/size)-1)), PartSize: size,
-		PartBytes: semaphore.NewWeighted(max(memory-longest, longest)), LongestPart: longest,
+		PartBytes: semaphore.NewWeighted(max(memory-longest, sealed)), LongestPart: longest,
+		LongestSealed: sealed, Lanes: newPrioritySemaphore(lanes),
 		OnePart: memory < 2*size, FlushInterval: l.FlushInterval, rate: float64(l.LinkRate),
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -73,9 +74,19 @@ func (s *spanSums) endSpan() {
 	s.sums, s.span, s.left = append(s.sums, hex.EncodeToString(s.span.Sum(nil))), md5.New(), request.SpanSize
 }
 
-func (s *spanSums) Finish() string {
-	s.endSpan()
-	return strings.Join(s.sums, " ")
+func (s *spanSums) SoFar() func() string {
+	before, summed := s.last, make(chan struct{})
+	s.last = summed
+	var sums string
+	go func() {
+		defer close(summed)
+		<-before
+		sums = strings.Join(append(slices.Clip(s.sums), hex.EncodeToString(s.span.Sum(nil))), " ")
+	}()
+	return func() string {
+		<-summed
+		return sums
+	}
 }
 
 // scratch is one upload for all the rechecks that overlap, since beginning and aborting one count as writes too.

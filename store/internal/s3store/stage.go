@@ -162,10 +162,12 @@ func (m *multipart) Write(ctx context.Context, p backend.Part) error {
 const latePart = " late"
 
 // Handle is the upload's id and mark, then each part's ETag and checksum. The
-// store completes the upload only if it still holds exactly those parts.
-func (m *multipart) Handle() string {
+// store completes the upload only if it still holds those parts, and drops any that follow.
+func (m *multipart) Handle(parts int) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	fields := []string{m.id, m.mark}
-	for _, p := range m.parts {
+	for _, p := range m.parts[:parts] {
 		fields = append(fields, etag(p.ETag), *p.ChecksumCRC32)
 	}
 	if m.hasLatePart.Load() {
@@ -173,6 +175,8 @@ func (m *multipart) Handle() string {
 	}
 	return strings.Join(fields, " ")
 }
+
+func (*multipart) LeastPart() int64 { return request.SmallestPart }
 
 func (m *multipart) Remove() {
 	m.bucket.beginnings.Add([]string{m.key}, func() {
@@ -240,7 +244,7 @@ func (b *Bucket) resume(s contract.Staged) (*multipart, error) {
 		return nil, fmt.Errorf("publishing %s: %q is not an upload to S3: %w", b.URL(s.Key), s.Handle, backend.ErrStagedGone)
 	}
 	m := &multipart{bucket: b, key: s.Key, id: s.ID(), mark: fields[1]}
-	m.hasLatePart.Store(hasLatePart)
+	m.hasLatePart.Store(hasLatePart || s.Open)
 	for i := 2; i < len(fields); i += 2 {
 		m.parts = append(m.parts, types.CompletedPart{PartNumber: new(int32(i / 2)), ETag: new(`"` + fields[i] + `"`), ChecksumCRC32: &fields[i+1]})
 	}

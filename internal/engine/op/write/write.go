@@ -23,6 +23,8 @@ type Options struct {
 	Streams, GroupBytes int
 	// Room is the bytes for the rows and the files of a partitioned output.
 	Room int
+	// Seals is as in hive.Options.
+	Seals bool
 	// SlowLink says that the upload takes longer than the encoding.
 	SlowLink bool
 	// Progress is as in op.Want.
@@ -73,7 +75,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		metadata = layout.Recorded(metadata)
 	}
 	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
-		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort, Sorted: w.Ordered && !w.MaySort,
+		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort, Sorted: w.Ordered && !w.MaySort, Seals: o.Seals,
 		// Some readers of a table know only the encodings that its own writers use.
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: named(w.Unique), Repeated: named(w.Repeated), GroupBytes: o.GroupBytes, Metadata: metadata, FooterChecksum: true},
 	})}
@@ -116,6 +118,18 @@ func (s *Sink) Bytes() int64 { return s.files.Bytes() }
 
 // Flush starts to send what the files hold, where that is worth a request. It is for when the next morsel is not ready.
 func (s *Sink) Flush() { s.files.Flush() }
+
+// CanSeal is as a hive.Writer's, like the next three. They are for the time between two Takes.
+func (s *Sink) CanSeal() bool { return s.files.CanSeal() }
+
+// Seal tells the coordinator of all rows so far, once they are durable.
+func (s *Sink) Seal(note []byte) <-chan error { return s.files.Seal(note) }
+
+// End is Seal, and ends the files.
+func (s *Sink) End(note []byte) <-chan error { return s.files.End(note) }
+
+// Rows returns how many it has written.
+func (s *Sink) Rows() int64 { return s.files.Rows() }
 
 // WriteEmpty writes the file that gives an empty result its schema.
 func (s *Sink) WriteEmpty() error { return s.files.WriteEmpty() }

@@ -1,0 +1,99 @@
+package hive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockstep"
+	"lockstep/internal/data/columnar"
+	ct "lockstep/internal/data/columnar/columnartest"
+	"lockstep/internal/data/parquet"
+	"lockstep/locksteptest"
+	"lockstep/store"
+)
+
+var sealedSchema = columnar.Flat(columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "p", Kind: columnar.Int, Width: 8})
+
+func batchOf(values []int64) *columnar.Batch {
+	b := columnar.NewBatch(sealedSchema)
+	for _, v := range values {
+		columnar.AppendValue(&b.Columns[0], v)
+		columnar.AppendValue(&b.Columns[1], int64(0))
+	}
+	return b
+}
+
+// valuesIn returns the first column of an output.
+func valuesIn(t *testing.T, out string) (values []int64, files int) {
+	s, err := store.Open(t.Context(), out)
+	ct.Check(t, err)
+	objects, err := s.List(t.Context(), "p")
+	ct.Check(t, err)
+	for _, o := range objects {
+		f, err := parquet.Open(t.Context(), s, o)
+		ct.Check(t, err)
+		b, reader := columnar.NewBatch(f.Schema), f.Read(t.Context(), 0, f.Rows, parquet.ReadOptions{})
+		for err = reader.Next(b); !errors.Is(err, io.EOF); err = reader.Next(b) {
+			ct.Check(t, err)
+			b.Flatten()
+			values = append(values, columnar.Values[int64](&b.Columns[0])...)
+		}
+		reader.Close()
+	}
+	return values, len(objects)
+}
+
+func TestEachSealIsWholeFilesWithAllRowsSoFar(t *testing.T) {
+	// The third wave is too small for a footer of its own, so its file ends.
+	ends, values := []int{20_000, 40_000, 40_010, 60_000}, make([]int64, 60_000)
+	for i := range values {
+		values[i] = rand.Int64()
+	}
+	for partition, wantFiles := range map[string][]int{"": {1, 1, 1, 2}, "p": {1, 2, 3, 4}} {
+		layout, err := NewLayout(sealedSchema, strings.Fields(partition))
+		ct.Check(t, err)
+		step := func(ctx context.Context, r *lockstep.Round) error {
+			w := NewWriter(ctx, r, layout, Options{Streams: 1, Room: 64 << 20, Seals: true, WriteOptions: parquet.WriteOptions{FooterChecksum: true}})
+			defer w.Discard()
+			stream := w.NewStream()
+			for _, end := range ends {
+				if err := errors.Join(stream.Write(batchOf(values[w.Rows():end])), stream.Flush(), <-w.Seal(nil)); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		for kept, end := range ends {
+			plan := func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+				if saved.Round == 0 {
+					return &lockstep.Plan{}, nil
+				}
+				return &lockstep.Plan{Commit: true, Keep: []int{kept}}, nil
+			}
+			job := locksteptest.Run(t, lockstep.Program{Name: "sealed", Step: step, Plan: plan}, locksteptest.Options{Ranks: 1})
+			result, err := job.Wait()
+			ct.Check(t, err)
+			if got, files := valuesIn(t, job.Out); !slices.Equal(got, values[:end]) || result.RowsOut != int64(end) || files != wantFiles[kept] {
+				t.Errorf("by %q, seal %d has %d rows in %d files, and is said to have %d", partition, kept, len(got), files, result.RowsOut)
+			}
+		}
+	}
+}
+
+func TestNoSealLeavesOutRowsThatAreStillBeingEncoded(t *testing.T) {
+	layout, err := NewLayout(sealedSchema, nil)
+	ct.Check(t, err)
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		w := NewWriter(ctx, r, layout, Options{Streams: 1, Seals: true})
+		defer w.Discard()
+		return errors.Join(w.NewStream().Write(batchOf([]int64{1})), <-w.Seal(nil))
+	}
+	if _, err := locksteptest.Run(t, lockstep.Program{Name: "early", Step: step}, locksteptest.Options{Ranks: 1}).Wait(); err == nil || !strings.Contains(err.Error(), "still being encoded") {
+		t.Errorf("the job has ended with %v", err)
+	}
+}

@@ -1,0 +1,100 @@
+package api_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lockstep"
+	"lockstep/locksteptest"
+)
+
+// A countingDealer has one rank write the numbers below ten, and each of its workers begin where the seals end.
+type countingDealer struct {
+	next   int
+	worker uint64
+}
+
+func (c *countingDealer) Sealed(_ time.Duration, s lockstep.Seal) (err error) {
+	c.next, err = strconv.Atoi(string(s.Note))
+	return err
+}
+
+func (c *countingDealer) Deal(_ time.Duration, ranks []lockstep.RankState) []lockstep.Order {
+	if ranks[0].Worker == c.worker {
+		return nil
+	}
+	c.worker = ranks[0].Worker
+	return []lockstep.Order{{Rank: 0, Data: fmt.Append(nil, c.next)}}
+}
+
+func keepLastOfEachFile(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+	next := &lockstep.Plan{Commit: saved.Round > 0}
+	for i, s := range saved.Seals {
+		if i+1 == len(saved.Seals) || saved.Seals[i+1].Files[0] != s.Files[0] {
+			next.Keep = append(next.Keep, i)
+		}
+	}
+	return next, nil
+}
+
+func TestWhatAWorkerHasSealedCountsAfterItsDeathAndTheRestDoesNot(t *testing.T) {
+	t.Parallel()
+	var written atomic.Int32
+	program := lockstep.Program{Plan: keepLastOfEachFile, Deal: func(*lockstep.Saved) (lockstep.Dealer, error) { return &countingDealer{}, nil }}
+	var out string
+	result := killing(t, program, 1, func(ctx context.Context, r *lockstep.Round, job *locksteptest.Job) error {
+		from, _ := strconv.Atoi(string(<-r.Orders()))
+		f, err := r.OutputAt(ctx, int64(from), ".txt")
+		if out = job.Out; err != nil {
+			return err
+		}
+		defer f.Discard()
+		for n := from; n < 10; n++ {
+			fmt.Fprint(f, n)
+			prefix := f.Cut(int64(n + 1 - from))
+			if written.Add(1) == 5 {
+				_, _, _ = r.About(ctx, 0) // The coordinator has read what came before.
+				job.Kill(0)
+				return ctx.Err()
+			}
+			if err := <-r.Seal(fmt.Append(nil, n+1), prefix); err != nil {
+				return err
+			}
+		}
+		_, err = fmt.Fprint(f, "not sealed")
+		f.Cut(0)
+		return err
+	})
+	if text := textIn(out); text != "0123456789" || result.RowsOut != 10 || result.Files != 2 || written.Load() != 11 {
+		t.Errorf("the output is %q, as %d rows in %d files, after %d writes", text, result.RowsOut, result.Files, written.Load())
+	}
+	if left, _ := filepath.Glob(out + "/_lockstep/[sp]*/*"); left != nil {
+		t.Errorf("the job has left %v", left)
+	}
+}
+
+func TestAStepFailsIfItsFileEndsInNoSealOrInOneThatIsNeverSent(t *testing.T) {
+	t.Parallel()
+	for reason, seals := range map[string]bool{"left an output file open": false, "no more of this": true} {
+		step := func(ctx context.Context, r *lockstep.Round) error {
+			writing, stop := context.WithCancelCause(ctx)
+			defer stop(nil)
+			f, err := r.Output(writing, ".txt")
+			if err != nil {
+				return err
+			}
+			stop(errors.New("no more of this"))
+			if whole := f.End(0); seals {
+				r.Seal(nil, whole)
+			}
+			return nil
+		}
+		failWith(t, locksteptest.Run(t, lockstep.Program{Name: "test", Step: step, Plan: keepLastOfEachFile}, locksteptest.Options{Ranks: 1}), "failed", reason)
+	}
+}
