@@ -32,6 +32,8 @@ type Options struct {
 	Sorted bool
 	// Seals says that Seal will be called again and again.
 	Seals bool
+	// Copy says that another rank may write the same rows, so they do not count towards the job's MaxRows before they are kept.
+	Copy bool
 }
 
 // ErrScattered says that rows of so many partitions come in no order that their files are too many.
