@@ -155,7 +155,7 @@ func TestAnUploadIsRemovedUnlessASealIsDurable(t *testing.T) {
 
 func TestSealsBecomeDurableInTurnAndKeepTheInterval(t *testing.T) {
 	data := make([]byte, 20<<20)
-	for interval, want := range map[time.Duration][]time.Duration{0: {1, 1, 2, 2}, 3 * time.Second: {1, 4, 7, 10}} {
+	for interval, want := range map[time.Duration][]float64{0: {1, 1, 2, 2}, 3 * time.Second: {1, 4, 7, 10}} {
 		synctest.Test(t, func(t *testing.T) {
 			u := NewUpload(t.Context(), request.NewClient(contract.Limits{LinkRate: 1e6, FlushInterval: interval}), "key", &slowSink{T: t, written: data}, nil)
 			u.ExpectSeals()
@@ -168,7 +168,7 @@ func TestSealsBecomeDurableInTurnAndKeepTheInterval(t *testing.T) {
 				waits = append(waits, u.Seal(false))
 			}
 			for i, wait := range waits {
-				if _, err := wait(); err != nil || time.Since(began) != want[i]*time.Second {
+				if _, err := wait(); err != nil || time.Since(began).Seconds() != want[i] {
 					t.Errorf("with an interval of %v, seal %d took %v: %v", interval, i, time.Since(began), err)
 				}
 			}
