@@ -170,8 +170,8 @@ func learnSpelling(sample *Column) Code {
 	var descend func(some [][]byte, depth int)
 	descend = func(some [][]byte, depth int) {
 		ends := false
-		for from, to := 0, 0; from < len(some); from = to {
-			for to = from + 1; to < len(some) && len(some[from]) > depth && some[to][depth] == some[from][depth]; {
+		for from, to := 0, 1; from < len(some); from, to = to, to+1 {
+			for to < len(some) && len(some[from]) > depth && some[to][depth] == some[from][depth] {
 				to++
 			}
 			if n := to - from; n > max(len(some)/ofBeginning, len(texts)/ofAll, 1) && depth < longestPrefix {

@@ -116,7 +116,8 @@ func (c *cell) code(tags []uint64, src *Column, from int, tails *Column) {
 	ends := mem.Resize(&tails.Offsets, len(tags)+1)
 	ends[0] = 0
 	for i := range tags {
-		v, ok := src.Bytes(from+i), false
+		v := src.Bytes(from + i)
+		var ok bool
 		var distance [8]byte
 		switch {
 		case src.Null(from + i):

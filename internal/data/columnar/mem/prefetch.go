@@ -17,13 +17,3 @@ func PrefetchBytes(data []byte, places []int) {
 		prefetch64(unsafe.Pointer(&data[0]), uintptr(len(data)), places)
 	}
 }
-
-// touch stands in for the processor's instruction. The result is only there so that the loads are not optimised away.
-//
-//go:noinline
-func touch[I int32 | int](base unsafe.Pointer, n, size uintptr, indexes []I) (sum byte) {
-	for _, i := range indexes {
-		sum += *(*byte)(unsafe.Add(base, min(uintptr(i), n-1)*size))
-	}
-	return sum
-}
