@@ -39,9 +39,9 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		Plan        join.PlanKind
 		Reason      string `json:"plan_reason"`
 		Codec       string
-		CodecReason string           `json:"codec_reason"`
-		Unmatched   map[string]int64 `json:"unmatched_rows"`
-		Passing     map[string]int64 `json:"passing_rows"`
+		CodecReason string            `json:"codec_reason"`
+		Unmatched   map[string]*int64 `json:"unmatched_rows"`
+		Passing     map[string]int64  `json:"passing_rows"`
 		stepNotes
 	}
 	data, _ := json.Marshal(r.Notes) // they were read from JSON
@@ -68,8 +68,10 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 			fmt.Fprintf(w, "  %-8s  %s\n", in.Table, size)
 		} else if notes.Unmatched == nil {
 			fmt.Fprintf(w, "  %-8s  read %s\n", in.Table, size)
+		} else if unmatched := notes.Unmatched[in.Table]; unmatched == nil {
+			fmt.Fprintf(w, "  %-8s  read %s; rows without a partner were not counted, since match flags were lost\n", in.Table, size)
 		} else {
-			fmt.Fprintf(w, "  %-8s  read %s; %s found no partner\n", in.Table, size, display.Count(notes.Unmatched[in.Table], "row"))
+			fmt.Fprintf(w, "  %-8s  read %s; %s found no partner\n", in.Table, size, display.Count(*unmatched, "row"))
 		}
 		if passing, counted := notes.Passing[in.Table]; counted && passing < in.Rows {
 			fmt.Fprintf(w, "            the filter keeps %s%s, and rules out %s unread\n", about, display.Count(passing, "row"), display.Count(in.Pruned, "row"))

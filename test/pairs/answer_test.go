@@ -153,6 +153,9 @@ func (j *job) check(db *sql.DB, dir, inOrder string, result lockstep.Result) err
 		}
 		side, from := []string{"left", "right"}[i], j.operands()
 		noted, _ := result.Notes["unmatched_rows"].(map[string]any)
+		if noted[side] == nil && result.Notes["flags_lost"] != nil && result.Notes["build_side"] == side {
+			continue
+		}
 		wrong["without a partner are miscounted on the "+side] = fmt.Sprintf("SELECT unnest(range(abs(count(*) - %.0f))) FROM %s ANTI JOIN %s USING (k)", noted[side], from[i], from[1-i])
 	}
 	for what, rows := range wrong {

@@ -57,6 +57,8 @@ type Result struct {
 		BuildsGivenUp int       `json:"builds_given_up"`
 		Mismatches    []string  `json:"mismatches,omitempty"`
 		Unmatched     Unmatched `json:"unmatched_rows,omitzero"`
+		FlagsLost     string    `json:"flags_lost,omitempty"`
+		BuildSide     string    `json:"build_side,omitempty"`
 		Spilled       struct {
 			Rows int64 `json:"rows"`
 		} `json:"spilled,omitzero"`
@@ -78,6 +80,16 @@ type SecondCopy struct {
 type Unmatched struct {
 	Left  int64 `json:"left"`
 	Right int64 `json:"right"`
+}
+
+// NotCounted stands for a count that the report has as null.
+const NotCounted = -1
+
+// UnmarshalJSON keeps null apart from zero.
+func (u *Unmatched) UnmarshalJSON(data []byte) error {
+	type plain Unmatched
+	*u = Unmatched{NotCounted, NotCounted}
+	return json.Unmarshal(data, (*plain)(u))
 }
 
 // Start runs the job's command with a schedule of faults, which may be empty.

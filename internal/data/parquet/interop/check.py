@@ -15,6 +15,7 @@ import sys
 import tempfile
 
 import duckdb
+import fastparquet
 import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -167,6 +168,23 @@ def check_spark(spark, original, copy):
     assert a.where("i64 > 0 and few = 'a'").count() == b.where("i64 > 0 and few = 'a'").count() > 0, copy
 
 
+def check_prefix(spark, copy: pathlib.Path) -> None:
+    """A copy has earlier footers in it, and its prefix ends in one of those."""
+    prefix, whole = str(copy) + ".prefix", pq.read_table(copy)
+    rows = len(whole) * 4 // 7
+    assert pq.read_table(prefix).equals(whole[:rows]), prefix
+    assert duckdb.read_parquet(prefix).to_arrow_table().equals(duckdb.read_parquet(str(copy)).to_arrow_table()[:rows]), prefix
+    if copy.name.startswith("arrow"):
+        assert pl.read_parquet(prefix).equals(pl.read_parquet(copy)[:rows]), prefix
+    if copy.name == "arrow-long.parquet":
+        for path, want in (prefix, whole[:rows]), (str(copy), whole):
+            assert fastparquet.ParquetFile(path).to_pandas().to_dict("list") == want.to_pydict(), path
+            if spark:  # Its splits begin and end among the footers.
+                spark.conf.set("spark.sql.files.maxPartitionBytes", 100_000)
+                assert spark.read.parquet(path).toArrow().sort_by("n").equals(want), path
+                spark.conf.unset("spark.sql.files.maxPartitionBytes")
+
+
 def start_spark(to, table):
     from pyspark.sql import SparkSession
 
@@ -200,7 +218,8 @@ def main():
                     check_spark(spark, original, copies / original.name)
                 else:
                     check_copy(original, copies / original.name)
-            print(len(list(copies.iterdir())), "files copied exactly with codec", codec)
+                check_prefix(spark, copies / original.name)
+            print(len(list(originals.iterdir())), "files copied exactly with codec", codec)
 
 
 main()

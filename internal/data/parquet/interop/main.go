@@ -1,6 +1,6 @@
 // Command interop copies Parquet files through every stage of packages parquet
 // and columnar, for check.py, which has other programs write the inputs and judge
-// the outputs.
+// the outputs. A copy is sealed after each of its ranges, and what it had after the fourth is left beside it, as NAME.prefix.
 //
 //	interop IN-DIRECTORY OUT-DIRECTORY CODEC
 package main
@@ -49,15 +49,19 @@ func copyFile(ctx context.Context, f *parquet.File, path string, codec parquet.C
 		return err
 	}
 	defer func() { err = errors.Join(err, out.Close()) }()
-	w, err := parquet.NewWriter(out, f.Schema, parquet.WriteOptions{Codec: codec, GroupBytes: 4 << 20})
+	w, err := parquet.NewWriter(out, f.Schema, parquet.WriteOptions{Codec: codec, GroupBytes: 4 << 20, FooterChecksum: true})
 	if err != nil {
 		return err
 	}
 	const ranges = 7
+	groups := w.NewRowGroupWriter()
 	for i := range int64(ranges) {
 		r := f.Read(ctx, f.Rows*i/ranges, f.Rows*(i+1)/ranges, parquet.ReadOptions{Window: 4 << (3 * i), Encoded: i%3 > 0})
-		err := copyRows(w, r, f.Schema, i%2 == 0)
+		err := copyRows(groups, r, f.Schema, i%2 == 0)
 		r.Close()
+		if err = errors.Join(err, groups.Flush(), w.Seal()); err == nil && i == 3 {
+			err = copyAsItIs(path+".prefix", path)
+		}
 		if err != nil {
 			return err
 		}
@@ -65,7 +69,15 @@ func copyFile(ctx context.Context, f *parquet.File, path string, codec parquet.C
 	return w.Close()
 }
 
-func copyRows(w *parquet.Writer, r *parquet.Reader, s *columnar.Schema, compress bool) error {
+func copyAsItIs(to, from string) error {
+	data, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(to, data, 0o666)
+}
+
+func copyRows(w *parquet.RowGroupWriter, r *parquet.Reader, s *columnar.Schema, compress bool) error {
 	b, scatter := columnar.NewBatch(s), columnar.NewScatter(1)
 	for {
 		if err := r.Next(b); errors.Is(err, io.EOF) {
