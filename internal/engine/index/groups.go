@@ -58,6 +58,9 @@ func (g *Groups) Rows(key int32) []int32 {
 
 // Count returns how many rows a key has, which may be None.
 func (g *Groups) Count(key int32) int32 {
+	if g.inOrder {
+		return int32(bit(key != None))
+	}
 	if g.starts == nil {
 		return int32(bit(g.rows[key+1] != None))
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lockstep/internal/data/columnar/huge"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/key"
 )
 
@@ -42,9 +43,11 @@ type bucket struct {
 const lowBits, highBits, allTags = 0x010101010101, 0x808080808080, 1<<48 - 1
 
 // The top of a hash chose the rank, so it is much the same for all the keys of a partition.
-func (s *Set) home(hash uint64) int { return int(uint64(uint32(hash)) * uint64(len(s.buckets)) >> 32) }
-func tag(hash uint64) uint64        { return max(hash>>32&0xff, 1) }
-func overflow(hash uint64) uint64   { return 1 << (48 + hash>>40&15) }
+func home(hash uint64, buckets []bucket) int {
+	return int(uint64(uint32(hash)) * uint64(len(buckets)) >> 32)
+}
+func tag(hash uint64) uint64      { return max(hash>>32&0xff, 1) }
+func overflow(hash uint64) uint64 { return 1 << (48 + hash>>40&15) }
 
 // matches has a bit in the byte of each tag that is the hash's, and seldom in a later one.
 func (b *bucket) matches(hash uint64) uint64 {
@@ -74,16 +77,20 @@ const keysToABucket = 4
 func (s *Set) resize(keys int) {
 	s.buckets = huge.Make[bucket](keys/keysToABucket+1, keys/keysToABucket+1)
 	s.Keys.Hashes = append(huge.Make[uint64](0, keys), s.Keys.Hashes...)
+	var homes [blockKeys]int32
 	for number, hash := range s.Keys.Hashes {
 		if number%blockKeys == 0 {
-			s.prefetchBuckets(s.Keys.Hashes[number:min(number+blockKeys, s.Len())])
+			for i, hash := range s.Keys.Hashes[number:min(number+blockKeys, s.Len())] {
+				homes[i] = int32(home(hash, s.buckets))
+			}
+			mem.Prefetch(s.buckets, homes[:])
 		}
 		s.place(hash, int32(number))
 	}
 }
 
 func (s *Set) place(hash uint64, number int32) {
-	for i := s.home(hash); ; i = (i + 1) % len(s.buckets) {
+	for i := home(hash, s.buckets); ; i = (i + 1) % len(s.buckets) {
 		b := &s.buckets[i]
 		if used := (bits.Len64(b.tags&allTags) + 7) / 8; used < len(b.numbers) {
 			b.tags, b.numbers[used] = b.tags|tag(hash)<<(8*used), number
@@ -96,7 +103,7 @@ func (s *Set) place(hash uint64, number int32) {
 // search returns the number of a row's key, which with add it adds if it is new.
 func (s *Set) search(keys *key.Keys, row int, add bool) int32 {
 	hash := keys.Hashes[row]
-	for i := s.home(hash); ; i = (i + 1) % len(s.buckets) {
+	for i := home(hash, s.buckets); ; i = (i + 1) % len(s.buckets) {
 		b := &s.buckets[i]
 		for m := b.matches(hash); m != 0; m &= m - 1 {
 			n := b.numbers[bits.TrailingZeros64(m)/8]
@@ -116,51 +123,43 @@ func (s *Set) search(keys *key.Keys, row int, add bool) int32 {
 	return int32(s.Len() - 1)
 }
 
-// guess numbers the rows from first on by the first tag that matches, and checks those numbers.
-// It sets doubts for the rows that it leaves at None though they may be in the Set. Most of a search
-// goes in waiting for memory. Here many loads are under way at once, since no branch depends on one.
-func (s *Set) guess(found []int32, keys *key.Keys, first int, doubts *[blockKeys]uint64) {
-	hashes, held := keys.Hashes[first:][:len(found)], s.Keys.Hashes[:max(s.Len(), 1)]
-	s.prefetchBuckets(hashes)
-	for i, hash := range hashes {
-		b := &s.buckets[s.home(hash)]
-		m := b.matches(hash)
-		found[i], doubts[i%blockKeys] = b.numbers[bits.TrailingZeros64(m|1<<47)/8]|-int32(bit(m == 0)), m|b.tags&overflow(hash)
-	}
-	if keys.Words() {
-		prefetchHashes(held, found)
-		for i, n := range found {
-			found[i] |= -int32(bit(held[n&^(n>>31)] != hashes[i]))
-		}
-		return
-	}
-	s.Keys.Prefetch(found)
-	for i, n := range found {
-		if n != None && !s.Keys.Equal(int(n), keys, first+i) {
-			found[i] = None
+// settle numbers the rows from first on by the first tag that matches, and checks those numbers. It returns
+// the rows that it leaves at None though they may be in the Set, or with add, all that it leaves but the Null ones.
+func (s *Set) settle(found []int32, keys *key.Keys, first int, add bool, rest *[blockKeys]uint8) []uint8 {
+	all, n := keys.Hashes, len(found)
+	hashes, next := all[first:][:n], all[min(first+n, len(all)-n):][:n]
+	if guess(found, hashes, next, s.buckets); keys.Words() {
+		confirm(found, hashes, s.Keys.Hashes[:max(s.Len(), 1)])
+	} else {
+		s.Keys.Prefetch(found)
+		for i, number := range found {
+			if number >= 0 && !s.Keys.Equal(int(number), keys, first+i) {
+				found[i] = doubtful
+			}
 		}
 	}
+	return rest[:unsettled(rest, found, keys.Null[first:][:n], None+int32(bit(add)))]
 }
 
-// prefetchBuckets reads what guess will. The shorter a loop is, the more of its loads are under way at
-// once. The result is only there so that they are not optimised away.
-//
-//go:noinline
-func (s *Set) prefetchBuckets(hashes []uint64) (sum uint64) {
-	for _, hash := range hashes {
-		sum += s.buckets[s.home(hash)].tags
+// addWords is search for some rows of keys that are words. Nearly all are new, and have room at home.
+func (s *Set) addWords(found []int32, keys *key.Keys, first int, rows []uint8) {
+	hashes := keys.Hashes[first:][:len(found)]
+	for len(rows) > 0 {
+		held, n := s.Keys.Hashes[:cap(s.Keys.Hashes)], s.Len()
+		for ; len(rows) > 0 && n < len(held); rows, n = rows[1:], n+1 {
+			hash := hashes[rows[0]]
+			b := &s.buckets[home(hash, s.buckets)]
+			used := uint(bits.Len64(b.tags&allTags)+7) / 8
+			if b.matches(hash) != 0 || used >= uint(len(b.numbers)) {
+				break
+			}
+			b.tags, b.numbers[used], held[n], found[rows[0]] = b.tags|tag(hash)<<(8*used), int32(n), hash, int32(n)
+		}
+		clear(mem.Extend(&s.Keys.Null, n-s.Len()))
+		if s.Keys.Hashes = held[:n]; len(rows) > 0 {
+			found[rows[0]], rows = s.search(keys, first+int(rows[0]), true), rows[1:]
+		}
 	}
-	return sum
-}
-
-// prefetchHashes is the same for the hashes of keys by their numbers, which may be None.
-//
-//go:noinline
-func prefetchHashes(held []uint64, found []int32) (sum uint64) {
-	for _, n := range found {
-		sum += held[n&^(n>>31)]
-	}
-	return sum
 }
 
 func bit(b bool) int {
@@ -193,20 +192,18 @@ func (s *Set) Find(numbers []int32, keys *key.Keys) []int32 { return s.number(nu
 func (s *Set) number(numbers []int32, keys *key.Keys, add bool) []int32 {
 	before, n := len(numbers), len(keys.Hashes)
 	numbers = slices.Grow(numbers, n)[:before+n]
-	var doubts [blockKeys]uint64
-	var rest [blockKeys]uint8
+	var buffer [blockKeys]uint8
 	for first := 0; first < n; first += blockKeys {
-		found, left := numbers[before:][first:min(first+blockKeys, n)], 0
+		found := numbers[before:][first:min(first+blockKeys, n)]
 		if add {
 			s.reserve(blockKeys)
 		}
-		s.guess(found, keys, first, &doubts)
-		for i, null := range keys.Null[first:][:len(found)] {
-			found[i] |= -int32(bit(null))
-			rest[left%blockKeys] = uint8(i)
-			left += bit(found[i] == None) & bit(!null) & (bit(add) | bit(doubts[i%blockKeys] != 0))
+		rest := s.settle(found, keys, first, add, &buffer)
+		if add && keys.Words() {
+			s.addWords(found, keys, first, rest)
+			continue
 		}
-		for _, i := range rest[:left] {
+		for _, i := range rest {
 			found[i] = s.search(keys, first+int(i), add)
 		}
 	}

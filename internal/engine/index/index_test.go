@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -119,6 +120,15 @@ func BenchmarkSet(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/key")
 			})
 		}
+		zipf := make([]int64, rows)
+		for i := range zipf {
+			zipf[i] = int64(math.Pow(2e9, rand.Float64()))
+		}
+		var wave []*key.Keys
+		for numbers := range slices.Chunk(zipf, chunk) {
+			wave = append(wave, keysOf(b, kind, numbers))
+		}
+		run("wave", wave, true)
 		run("add", chunks(8*rows), true)
 		run("present", chunks(8*rows), false)
 		run("absent", chunks(1000*rows), false)

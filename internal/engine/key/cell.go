@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"lockstep/internal/data/columnar/huge"
+	"lockstep/internal/data/columnar/mem"
 )
 
 // A cell is a key that is not a word. Its last byte is the key's length, and those before are the key, padded with zeros. So most
@@ -79,18 +80,17 @@ func (k *Keys) AppendRow(other *Keys, row int) {
 	k.cells = append(k.cells, c)
 }
 
-// Prefetch reads some rows' keys, which are not words. A row may be negative.
-// The result is only there so that the reads are not optimised away.
-//
-//go:noinline
-func (k *Keys) Prefetch(rows []int32) (sum uint64) {
-	for i := 0; i < len(rows) && len(k.cells) > 0; i++ {
-		sum += k.cells[rows[i]&^(rows[i]>>31)].high // max would be a branch
+// Prefetch has some rows' keys brought to the cache, unless they are words. A row may be negative.
+func (k *Keys) Prefetch(rows []int32) {
+	mem.Prefetch(k.cells, rows)
+	var places [128]int
+	for ; len(rows) > 0 && k.long > 0; rows = rows[min(len(rows), len(places)/2):] {
+		some := rows[:min(len(rows), len(places)/2)]
+		for i, row := range some {
+			c := k.cells[row&^(row>>31)] // max would be a branch
+			isLong := -(c.high / outside)
+			places[2*i], places[2*i+1] = int(c.low&isLong), int((c.low+c.high-outside-1)&isLong)
+		}
+		mem.PrefetchBytes(k.data, places[:2*len(some)])
 	}
-	for i := 0; i < len(rows) && k.long > 0; i++ {
-		c := k.cells[rows[i]&^(rows[i]>>31)]
-		isLong := -(c.high / outside)
-		sum += uint64(k.data[c.low&isLong] + k.data[(c.low+c.high-outside-1)&isLong])
-	}
-	return sum
 }
