@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"bytes"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -58,7 +59,8 @@ type cell struct {
 
 	base     int64
 	list     *Column // by tag, so with the NULLs first
-	places   map[string]uint64
+	longest  int
+	slots    []uint16 // the tags of the list, plus 1, by slotOf
 	spelling *spelling
 }
 
@@ -124,16 +126,18 @@ func (c *cell) adopt(code *Code) (growth int) {
 		c.kind, c.spelling = spelledCell, newSpelling(code, int(nulls))
 		c.tags, growth = uint64(len(c.spelling.forms)), c.spelling.growth()
 	case len(code.List) > 0:
-		c.kind, c.tags, c.list, c.places = listCell, nulls+uint64(len(code.List)), new(Column), map[string]uint64{}
+		c.kind, c.tags, c.list = listCell, nulls+uint64(len(code.List)), new(Column)
+		c.slots = make([]uint16, 8<<bits.Len(uint(len(code.List))))
 		c.list.Reset(c.leaf)
 		for level := range c.leaf.MaxDef {
 			c.list.appendNulls(1, level, 0)
 		}
 		for i, v := range code.List {
 			c.list.AppendBytes(v)
-			c.places[string(v)] = nulls + uint64(i)
+			*c.slotOf(v) = uint16(int(nulls) + i + 1)
 		}
-		growth = c.list.longest()
+		c.longest = c.list.longest()
+		growth = c.longest
 	case code.Bits > 0:
 		c.kind, c.tags, c.base, growth = rangeCell, 1<<code.Bits-1, code.Base, c.leaf.Width
 	case c.leaf.Width > 0:
@@ -146,6 +150,21 @@ func (c *cell) adopt(code *Code) (growth int) {
 	c.bits = uint8(bits.Len64(c.tags))
 	c.escape = 1<<c.bits - 1
 	return growth - int(c.bits)/8
+}
+
+// slotOf returns the slot that has a value of the list, or else a free one.
+func (c *cell) slotOf(v []byte) *uint16 {
+	const word = 8
+	head := mem.Head(v)
+	for i := (head + mem.Head(v[max(len(v)-word, 0):])>>3) * 0x9e3779b97f4a7c15 >> 52; ; i++ {
+		slot := &c.slots[i&uint64(len(c.slots)-1)]
+		if *slot == 0 {
+			return slot
+		}
+		if listed := c.list.Bytes(int(*slot - 1)); len(listed) == len(v) && mem.Head(listed) == head && (len(v) <= word || bytes.Equal(listed, v)) {
+			return slot
+		}
+	}
 }
 
 // plainWidth returns the bytes that the head has for c beside its tag.

@@ -14,17 +14,20 @@ type Picker struct {
 	Limit int
 
 	store   *RowStore
-	rows    []int32        // that it keeps, in the order of their entries
 	columns []pickedColumn // the store's, and then the Companions'
-	size    int            // of those
-	// entryOf has, by the low bits of a row's number, the last such row's entry. That is believed only if rows agrees, so
-	// it needs no clearing. A row that another has displaced gets a second entry.
-	entryOf []int32
+	entries int            // that they have
+	size    int
+	// latest has, by the low bits of a row's number, the last such row's entry plus first, and below that tagBits with the rest of its number.
+	// What is below first has been forgotten, so it seldom needs clearing. A row that another has displaced gets a second entry.
+	latest  []uint32
+	first   uint32
+	tagBits int
 
-	indexes, firsts []int32
-	flat            Column
+	indexes, fresh, firsts []int32
+	flat                   Column
 }
 
+// A pickedColumn has a value for each entry. If the store lists a column's values, its Entries are themselves a vector, over a copy of the list.
 type pickedColumn struct {
 	*Dictionary // nil for a repeated column
 	hasNulls    bool
@@ -36,17 +39,26 @@ type Companion struct{ Dst, Src *Column }
 // Unless one row in so many comes again, keeping rows costs more than it saves.
 const rowsForEachRepeat = 16
 
+// An entry's number has leastEntryBits at least.
+const leastEntryBits = 24
+
 // Use makes it pick from another store. With nil it lets go of the last one.
 func (p *Picker) Use(store *RowStore) {
-	if p.store = store; store != nil {
-		const entryBytes = 4
-		mem.Resize(&p.entryOf, 1<<min(bits.Len(uint(store.Rows())), bits.Len(uint(p.Limit/entryBytes/2))))
-		p.Forget()
+	if p.store = store; store == nil {
+		return
+	}
+	const slotBytes = 4
+	rowBits := bits.Len(uint(store.Rows()))
+	slotBits := min(rowBits, max(bits.Len(uint(p.Limit/slotBytes/2)), rowBits+leastEntryBits-32))
+	p.Forget()
+	if size := 1 << slotBits; size > len(p.latest) || size < len(p.latest)/4 || p.tagBits > 0 || slotBits < rowBits {
+		clear(mem.Resize(&p.latest, size))
+		p.first, p.tagBits = 1, rowBits-slotBits
 	}
 }
 
 // Forget ends the dictionaries. A good time is the end of a row group, after which an encoder has forgotten them too.
-func (p *Picker) Forget() { p.rows = p.rows[:0] }
+func (p *Picker) Forget() { p.first, p.entries = p.first+uint32(p.entries), 0 }
 
 // Pick makes dst the given rows, with one column for each that the store holds. It makes each companion's Dst the rows of its Src at
 // places. All are valid until the next call, which must have the same companions.
@@ -54,11 +66,15 @@ func (p *Picker) Pick(dst []Column, rows []int32, companions []Companion, places
 	for i := range dst {
 		dst[i].Reset(dst[i].Leaf)
 	}
-	before := len(p.rows)
+	if uint64(p.first)+uint64(p.entries+len(rows)) >= 1<<(32-p.tagBits) {
+		clear(p.latest)
+		p.first, p.entries = 1, 0
+	}
+	before := p.entries
 	earlier := p.number(rows)
-	fresh, few := p.rows[before:], len(rows)/rowsForEachRepeat
+	fresh, few := p.findFresh(rows, before), len(rows)/rowsForEachRepeat
 	if len(rows)-len(fresh) <= few {
-		p.rows = p.rows[:before]
+		p.drop(fresh, before)
 		p.store.Gather(dst, rows)
 		for _, c := range companions {
 			c.Dst.Reset(c.Dst.Leaf)
@@ -77,7 +93,7 @@ func (p *Picker) Pick(dst []Column, rows []int32, companions []Companion, places
 		}
 	}
 	if len(companions) > 0 {
-		p.findFirsts(places, before)
+		gatherFixed(p.firsts, places, p.firsts)
 	}
 	for i, c := range companions {
 		picked := &p.columns[len(dst)+i]
@@ -93,52 +109,44 @@ func (p *Picker) Pick(dst []Column, rows []int32, companions []Companion, places
 	}
 }
 
-// number fills indexes, and adds the rows that have no entry yet. It returns how many had one before. It has no
+// number fills indexes, and gives entries to the rows that have none yet. It returns how many had one before. It has no
 // branch that the processor could mispredict.
 func (p *Picker) number(wanted []int32) (earlier int) {
-	before := len(p.rows)
-	mem.Extend(&p.rows, len(wanted)+1)
-	rows, entryOf, indexes, n := p.rows, p.entryOf, mem.Resize(&p.indexes, len(wanted)), int32(before)
+	latest, first, before, n := p.latest, p.first, uint32(p.entries), uint32(p.entries)
+	mask, slotBits, tagBits := uint32(len(latest)-1), uint(bits.TrailingZeros(uint(len(latest))))&31, uint(p.tagBits)&31
+	indexes := mem.Resize(&p.indexes, len(wanted))[:len(wanted)]
 	for i, row := range wanted {
-		if i%stretchValues == 0 {
-			p.prefetch(wanted[i:min(i+stretchValues, len(wanted))], n)
+		if i%stretchValues == 0 && tagBits == 0 {
+			mem.Prefetch(latest, wanted[i:min(i+stretchValues, len(wanted))])
 		}
-		slot := &entryOf[int(row)&(len(entryOf)-1)]
-		rows[n] = row
-		entry := min(*slot, n)
-		if rows[entry] != row {
-			entry = n
-		}
-		*slot, indexes[i] = entry, entry
-		n, earlier = n+int32(mem.Bit(entry == n)), earlier+mem.Bit(int(entry) < before)
+		slot, tag := &latest[uint32(row)&mask], uint32(row)>>slotBits
+		// Another row's tag turns into high bits, and so does a forgotten entry.
+		entry := min(bits.RotateLeft32(*slot-(first<<tagBits|tag), -int(tagBits)), n)
+		*slot, indexes[i] = (first+entry)<<tagBits|tag, int32(entry)
+		n, earlier = n+uint32(mem.Bit(entry == n)), earlier+mem.Bit(entry < before)
 	}
-	p.rows = rows[:n]
+	p.entries = int(n)
 	return earlier
 }
 
-// prefetch reads what number will, which waits for each row before it can go on to the next. See the other prefetch.
-//
-//go:noinline
-func (p *Picker) prefetch(wanted []int32, entries int32) (sum int32) {
-	var buffer [stretchValues]int32
-	rows, entryOf, found := p.rows, p.entryOf, buffer[:len(wanted)]
-	for i, row := range wanted {
-		found[i] = entryOf[int(row)&(len(entryOf)-1)]
-	}
-	for _, entry := range found {
-		sum += rows[min(entry, entries)]
-	}
-	return sum
-}
-
-// findFirsts fills firsts with the place of each new entry's first use.
-func (p *Picker) findFirsts(places []int32, before int) {
-	firsts, n := mem.Resize(&p.firsts, len(p.rows)-before+1), 0
+// findFresh returns the rows of the entries from before on, and fills firsts with where each is first wanted.
+func (p *Picker) findFresh(wanted []int32, before int) []int32 {
+	firsts, n := mem.Resize(&p.firsts, p.entries-before+1), 0
 	for i, entry := range p.indexes {
-		firsts[n] = places[i]
+		firsts[n] = int32(i)
 		n += mem.Bit(int(entry) == before+n)
 	}
 	p.firsts = firsts[:n]
+	gatherFixed(mem.Resize(&p.fresh, n), wanted, p.firsts)
+	return p.fresh
+}
+
+// drop takes back the entries from before on, which are those of some rows.
+func (p *Picker) drop(rows []int32, before int) {
+	for _, row := range rows {
+		p.latest[int(row)&(len(p.latest)-1)] = 0
+	}
+	p.entries = before
 }
 
 // begin makes empty dictionaries with new identities, in the memory of the last.
@@ -161,16 +169,30 @@ func (p *Picker) begin(dst []Column, companions []Companion) {
 		d.Entries.Reset(leaf)
 		p.columns[i] = pickedColumn{Dictionary: d}
 	}
+	for i, column := range p.store.given {
+		if list := p.store.cells[i].list; list != nil && column != unwanted {
+			d := &Dictionary{Longest: p.store.cells[i].longest}
+			d.Entries.Reset(list.Leaf)
+			d.Entries.AppendSlots(list, 0, list.Slots())
+			p.columns[column].Entries.Dictionary = d
+		}
+	}
 }
 
 // refer makes dst a vector of c, whose entries from before on are new.
 func (p *Picker) refer(dst *Column, c *pickedColumn, before int) {
-	entries, end := &c.Entries, len(p.rows)
-	added := Column{Leaf: entries.Leaf, Offsets: entries.Offsets[min(before, len(entries.Offsets)):]}
-	c.Longest, p.size = max(c.Longest, added.longest()), p.size+entries.RangeSize(before, end)
+	entries, end := &c.Entries, p.entries
+	p.size += entries.RangeSize(before, end)
 	dst.Reset(dst.Leaf)
 	if c.hasNulls = c.hasNulls || entries.Levels(before, end) != nil; c.hasNulls {
 		gatherFixed(dst.extendDef(len(p.indexes)), entries.Def, p.indexes)
 	}
+	if list := entries.Dictionary; list != nil {
+		gatherFixed(mem.Extend(&dst.Indexes, len(p.indexes)), entries.Indexes, p.indexes)
+		dst.Dictionary = list
+		return
+	}
+	added := Column{Leaf: entries.Leaf, Offsets: entries.Offsets[min(before, len(entries.Offsets)):]}
+	c.Longest = max(c.Longest, added.longest())
 	dst.appendEntries(c.Dictionary, p.indexes)
 }

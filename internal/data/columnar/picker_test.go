@@ -22,8 +22,10 @@ func TestAPickerGivesBackAnyRowsWithTheirCompanions(t *testing.T) {
 		s := ct.RandomSchema(t, r)
 		p, got := columnar.Picker{Limit: 1 << r.IntN(20)}, columnar.NewBatch(s)
 		for range 3 {
-			all := ct.RandomBatch(r, s, 1+r.IntN(400))
-			p.Use(storeOf(t, s, all))
+			all, codes := codedBatch(r, s, 1+r.IntN(400))
+			store := columnar.NewRowStore(layoutOf(t, s, codes))
+			ct.Check(t, store.Append(all))
+			p.Use(store)
 			for range 8 {
 				rows := ct.RandomRows(1+r.IntN(600), all.Rows(), r.Int32N)
 				// Each flat column is its own companion, from a batch that has the rows backwards.

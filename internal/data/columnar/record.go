@@ -123,7 +123,8 @@ func (c *cell) code(tags []uint64, src *Column, from int, tails *Column) {
 		case src.Null(from + i):
 			ok = true
 		case c.kind == listCell:
-			tags[i], ok = c.places[string(v)]
+			slot := *c.slotOf(v)
+			tags[i], ok = uint64(slot)-1, slot != 0
 		case c.kind == spelledCell:
 			tags[i], ok = c.spelling.spell(&tails.Data, v)
 		default:

@@ -100,7 +100,7 @@ func (r *RowStore) Append(b *Batch) error {
 		src := &b.Columns[c.source]
 		sizes[column] += src.VariableBytes() + src.Slots()*(c.leaf.Width+(int(c.bits)+7)/8)
 	}
-	r.makeRoom(sizes)
+	r.makeRoom(rows, sizes)
 	err := r.packer.Pack(r.Layout, r.packed.Columns, b)
 	r.rows += rows
 	r.addSlack()
@@ -114,7 +114,7 @@ func (r *RowStore) AppendPacked(b *Batch) error {
 	for i := range mem.Resize(&r.sizes, len(r.leaves)) {
 		r.sizes[i] = len(b.Columns[i].Data)
 	}
-	r.makeRoom(r.sizes)
+	r.makeRoom(b.Rows(), r.sizes)
 	for i := range r.packed.Columns {
 		r.packed.Columns[i].AppendSlots(&b.Columns[i], 0, b.Columns[i].Slots())
 	}
@@ -127,13 +127,18 @@ func (r *RowStore) AppendPacked(b *Batch) error {
 	return nil
 }
 
-// makeRoom is called before each column gets about so many more bytes of values.
-func (r *RowStore) makeRoom(sizes []int) {
+// makeRoom is called before some rows come, with about so many bytes of values for each column.
+func (r *RowStore) makeRoom(rows int, sizes []int) {
 	columns, all := r.packed.Columns, 0
 	for _, size := range sizes {
 		all += size
 	}
 	if r.shares == nil && all > 0 && r.limit > 0 {
+		// Packed rows may be far smaller than was expected, and room that is never touched still puts off the collector.
+		const fairRows, margin, ample = 64, 1.125, 4
+		if rows >= fairRows && r.room < r.limit/ample {
+			r.room = min(r.room, int(margin*float64(all)/float64(rows)*float64(r.expected)))
+		}
 		for i, size := range sizes {
 			c, share := &columns[i], float64(size)/float64(all)
 			r.shares = append(r.shares, share)
@@ -213,11 +218,16 @@ func (r *RowStore) GatherPacked(dst []Column, rows []int32) {
 
 // Gather appends the given rows, which may repeat, to the first columns of dst: one for each that the store gives.
 func (r *RowStore) Gather(dst []Column, rows []int32) {
+	for _, column := range r.given {
+		if column != unwanted {
+			dst[column].Flatten()
+		}
+	}
 	r.gatherFlat(func(column int) *Column { return &dst[column] }, rows)
 	r.gatherRepeated(dst, rows)
 }
 
-// gatherFlat is Gather for the columns that are not repeated.
+// gatherFlat is Gather for the columns that are not repeated. Each is flat, or a vector over a copy of its cell's list.
 func (r *RowStore) gatherFlat(dst func(column int) *Column, rows []int32) {
 	cells := 0 // up to the last that is taken from the records
 	for i, column := range r.given {
@@ -226,7 +236,6 @@ func (r *RowStore) gatherFlat(dst func(column int) *Column, rows []int32) {
 		case c.kind == apartCell:
 			dst(column).Gather(&r.packed.Columns[c.at], rows)
 		default:
-			dst(column).Flatten()
 			cells = i + 1
 		}
 	}

@@ -73,7 +73,7 @@ func (s *stretch) skip(c *cell) (ok bool) {
 	return true
 }
 
-// take appends a cell's values to a flat column.
+// take appends a cell's values to a column.
 func (s *stretch) take(dst *Column, c *cell) {
 	if c.bits == 0 {
 		s.takeValues(dst, c)
@@ -179,6 +179,17 @@ func (s *stretch) takeSpelled(dst *Column, c *cell, tags []uint64) {
 }
 
 func (s *stretch) takeListed(dst *Column, c *cell, tags []uint64) {
+	if d := dst.Dictionary; d != nil {
+		indexes := mem.Extend(&dst.Indexes, len(tags))[:len(tags)]
+		for i, tag := range tags {
+			if indexes[i] = int32(tag); tag == c.escape {
+				v := s.escaped(c, i)
+				indexes[i], d.Longest = int32(d.Len()), max(d.Longest, len(v))
+				d.Entries.AppendBytes(v)
+			}
+		}
+		return
+	}
 	from := 0
 	for i, tag := range tags {
 		if s.indexes[i] = int32(tag); tag == c.escape {

@@ -118,7 +118,7 @@ func (o *Opener) LoadEach(ctx context.Context, f listing.File, edges []int64, wa
 	parts := make([][]byte, len(edges)-1)
 	for i := range parts {
 		size := int(edges[i+1] - edges[i])
-		parts[i] = huge.Make[byte](size, size)
+		parts[i] = huge.Make[byte](0, size)[:size]
 	}
 	filled, ended := make(chan []byte, len(parts)), make(chan struct{})
 	awaitingFirst, firstIsIn := context.WithCancel(ctx)

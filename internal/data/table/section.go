@@ -81,7 +81,7 @@ func openSection(ctx context.Context, f listing.File, schema *columnar.Schema) (
 func (o *Opener) loadSection(ctx context.Context, f listing.File, from, to int64) (*parquet.View, error) {
 	footer, err := o.footer(ctx, f)
 	if err == nil {
-		footer, err = footer.Holding(ctx, from, huge.Make[byte](int(to-from), int(to-from)))
+		footer, err = footer.Holding(ctx, from, huge.Make[byte](0, int(to-from))[:to-from])
 	}
 	if err != nil {
 		return nil, err
