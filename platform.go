@@ -80,7 +80,7 @@ func (l Lambda) Check(j Job) error {
 		return fmt.Errorf("the list of Lambda functions %q has an empty name", l.Function)
 	case !strings.HasPrefix(j.Out, "s3://"):
 		return fmt.Errorf("workers on Lambda cannot write to %s: give an s3:// URL", j.Out)
-	case l.Advertise == "":
+	case l.Advertise == "" && len(l.Rendezvous) == 0:
 		return submit.ErrNoHost
 	}
 	return l.remote().Check(j.Memory)

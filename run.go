@@ -331,7 +331,7 @@ func newResult(r *report.Report) (result Result, err error) {
 var (
 	flagInReason = regexp.MustCompile(`(^|[ (])--([a-z]+(?:-[a-z]+)*)`)
 	// fieldsOfFlags has the fields whose names do not follow from their flags'.
-	fieldsOfFlags = map[string]string{"relay-count": "Relays", "rounds": "MinRounds", "cloud": "ModelAWS", "nat": "NAT", "run-id": "RunID"}
+	fieldsOfFlags = map[string]string{"relay-count": "Relays", "rounds": "MinRounds", "cloud": "ModelAWS", "nat": "NAT", "submitter-nat": "SubmitterNAT", "run-id": "RunID"}
 )
 
 // inTermsOfGo gives the field for each flag that a reason names. A report names flags, since

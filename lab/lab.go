@@ -47,6 +47,9 @@ type Local struct {
 	WorkersPerNAT int
 	// NATTimeout is how long a gateway keeps an idle mapping. The default is 300 s.
 	NATTimeout time.Duration
+	// SubmitterNAT puts the coordinators behind a gateway that lets no connection in, so that workers call them through the relays.
+	// It is off because it gains nothing. Set it to rehearse a job from a laptop. See journal/no-inbound-port.md.
+	SubmitterNAT bool
 	// Concurrency, if not zero, is the most workers that run at once.
 	// It shows what a job does at a platform's quota, and is off because it only holds a job back; no gain was measured. Set
 	// it to rehearse that. See journal/quota.md.
@@ -81,6 +84,9 @@ type Local struct {
 }
 
 func (l Local) Check(j lockstep.Job) error {
+	if l.SubmitterNAT && j.Relays == lockstep.NoRelays {
+		return errors.New("workers reach a coordinator behind NAT only through a relay: --submitter-nat needs a --relay-count of 1 or more")
+	}
 	config, err := l.config(j)
 	return cmp.Or(submit.CheckMemory(j.Memory, submit.LeastMemory), err, config.Check())
 }
@@ -89,7 +95,7 @@ func (l Local) config(j lockstep.Job) (c lab.Config, err error) {
 	c = lab.Config{
 		Workers: j.Workers, Memory: j.Memory, Lifetime: j.Lifetime, LinkRate: j.LinkRate, LinkBurst: j.LinkBurst, Cores: l.Cores,
 		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency, Cloud: l.ModelAWS, Plain: l.NoNamespaces,
-		LinkStep: l.LinkStep, ColdStart: l.ColdStart,
+		LinkStep: l.LinkStep, ColdStart: l.ColdStart, SubmitterNAT: l.SubmitterNAT,
 		Worker: lab.Command{Path: j.Executable, Args: []string{string(identity.Worker)}},
 	}
 	if l.ModelAWS {
@@ -138,6 +144,7 @@ func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*r
 		return nil, err
 	}
 	defer stopModel()
+	s.BehindNAT = l.SubmitterNAT
 	return s.Supervise(ctx, func(stdout io.Writer) (submit.ClosingSite, error) {
 		config.Events, config.Stderr, config.Worker.Env = stdout, s.Progress, append(config.Worker.Env, env...)
 		started, err := lab.Start(config)
@@ -146,7 +153,7 @@ func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*r
 			config.Plain = true
 			started, err = lab.Start(config)
 		}
-		return site.Lab{Lab: started, Env: env}, err
+		return site.Lab{Lab: started, Env: env, SubmitterNAT: l.SubmitterNAT}, err
 	}, l.Profile != "")
 }
 

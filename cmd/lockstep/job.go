@@ -185,7 +185,7 @@ func (j *jobFlags) platform() lockstep.Platform {
 		return lockstep.Lambda{Function: j.function, Concurrency: l.Concurrency, Services: j.services}
 	}
 	return lab.Local{
-		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, Concurrency: l.Concurrency,
+		NAT: l.NAT, WorkersPerNAT: l.WorkersPerNAT, NATTimeout: l.NATTimeout, SubmitterNAT: l.SubmitterNAT, Concurrency: l.Concurrency,
 		Cores: l.Cores, LinkStep: l.LinkStep, ColdStart: l.ColdStart, ModelAWS: l.Cloud, NoNamespaces: l.Plain, Faults: l.faults, Profile: j.profile,
 	}
 }

@@ -79,10 +79,10 @@ func (j *jobFlags) add(cmd *cobra.Command) {
 		flags.StringSliceVar(&j.hosts, "hosts", nil, "run workers on these lab hosts, each `host:port`, which share LOCKSTEP_SECRET")
 		// Off by default: see Launcher in package lockstep/lab.
 		flags.StringVar(&j.launcher, "launcher", "", "start each worker with this shell `command`, such as 'srun -n1 -c4 --mem=8G'")
-		flags.StringVar(&j.services.Advertise, "advertise", "", "this machine's `address` as workers reach it (default: the one facing --hosts, or its name under --launcher)")
+		flags.StringVar(&j.services.Advertise, "advertise", "", "this machine's `address` as workers reach it (default: the one facing --hosts or --rendezvous, or its name under --launcher)")
 		flags.IntVar(&j.services.FirstPort, "first-port", 0, "services here listen on 6 ports from this one, and one more for each relay (default: any free)")
 		// Off by default: see submit.Services.Rendezvous.
-		flags.StringSliceVar(&j.services.Rendezvous, "rendezvous", nil, "use the rendezvous at these `addresses`, and its relays, instead of starting them")
+		flags.StringSliceVar(&j.services.Rendezvous, "rendezvous", nil, "use the rendezvous at these `addresses`, and its relays, instead of starting them; this machine then needs no inbound port")
 		// Off by default: see submit.Services.Standbys.
 		flags.StringSliceVar(&j.services.Standbys, "standbys", nil, "workers also look for a coordinator at these `addresses`; see docs/production.md")
 	})
@@ -122,6 +122,8 @@ func (j *jobFlags) check() error {
 		return errors.New("--launcher is a platform of its own, and ends with this command: leave out --lambda, --hosts, --cloud, --nat, --faults, --rendezvous and --standbys")
 	case !j.isRemote() && len(j.services.Rendezvous)+len(j.services.Standbys) > 0:
 		return errors.New("the lab has no route to outside services: --rendezvous and --standbys need --hosts or --lambda")
+	case j.lab.SubmitterNAT && (j.isRemote() || j.launcher != ""):
+		return errors.New("--submitter-nat is for the lab on this machine: behind a real NAT, give --rendezvous")
 	case j.isRemote() && j.lab.faults != "":
 		return errors.New("--faults cannot reach another platform: give the schedule to the lab hosts")
 	case j.lab.Cloud && j.function != "":

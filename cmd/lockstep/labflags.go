@@ -20,6 +20,8 @@ func (c *labFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&c.NAT, "nat", "", "the lab's gateways: preserving, cone or symmetric, each perhaps with +reset or +link-local, or shares as in cone=90,symmetric=10 (default "+lab.DefaultNAT+")")
 	flags.IntVar(&c.WorkersPerNAT, "workers-per-nat", 0, "workers that share a gateway (default 1)")
 	flags.DurationVar(&c.NATTimeout, "nat-timeout", 0, "idle mappings are dropped silently after this long (default "+lab.DefaultNATTimeout.String()+")")
+	// Off by default: see Local.SubmitterNAT in package lockstep/lab.
+	flags.BoolVar(&c.SubmitterNAT, "submitter-nat", false, "put the coordinator behind a gateway too, so that workers call it through the relays")
 	flags.DurationVar(&c.Lifetime, "lifetime", 0, "a worker is killed at this age (default 15m, or the timeout of a Lambda function)")
 	// Off by default: see Local.Concurrency in package lockstep/lab.
 	flags.IntVar(&c.Concurrency, "concurrency", 0, "the platform's quota of workers at once (default none)")

@@ -38,6 +38,7 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 	s := &server{job: job, run: c.Config.run(), ranks: c.Config.Ranks, authority: c.Authority}
 	ctx, cancel := context.WithCancel(ctx)
 	lent, takeBack := listener.Lend(tcp)
+	listeners := c.listenFor(job, 0, lent)
 	var polling sync.Mutex
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -45,7 +46,7 @@ func (c *Coordinator) tellAhead(ctx context.Context, job wire.Job, objects []sto
 			return
 		}
 		// Whatever goes wrong here goes wrong again when the job is served.
-		_ = s.serve(ctx, lent, func(ctx context.Context, _ machine.Conn, raw *listener.Conn, config *tls.Config) {
+		_ = s.serve(ctx, listeners, func(ctx context.Context, _ machine.Conn, raw *listener.Conn, config *tls.Config) {
 			conn := tls.Server(raw, config)
 			_ = raw.SetDeadline(time.Now().Add(helloTimeout))
 			if conn.Handshake() != nil {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -34,8 +35,10 @@ type Config struct {
 	MaxRows int64   `json:"max_rows,omitempty"`
 	MaxCost float64 `json:"max_cost,omitempty"`
 	// Coordinators are all the addresses at which workers look for one.
-	Coordinators []string      `json:"coordinators"`
-	Platform     launch.Config `json:"platform"`
+	Coordinators []string `json:"coordinators"`
+	// Relays are dialled by each coordinator, for the workers that cannot reach its address.
+	Relays   []string      `json:"relays,omitempty"`
+	Platform launch.Config `json:"platform"`
 	// Run is the same for all coordinators of one run of a command, its standbys included. Only those share workers.
 	Run string `json:"run,omitempty"`
 	// Command is the first Run of a command that has standbys. By it they tell each other how their job has ended, and not a copy of it.
@@ -95,7 +98,7 @@ func (c Config) ForMachine() machine.Config {
 	c = c.WithDefaults()
 	return machine.Config{
 		Settings: *c.forWorkers(), Build: c.Build, Spares: c.Spares, Recovery: c.Recovery, RoundTimeout: c.RoundTimeout,
-		MaxRows: c.MaxRows, MaxCost: c.MaxCost, Coordinators: c.Coordinators, Platform: c.Platform,
+		MaxRows: c.MaxRows, MaxCost: c.MaxCost, Coordinators: slices.Concat(c.Coordinators, c.Relays), Platform: c.Platform,
 		Job: c.Job, Takeover: c.Takeover, Stop: c.Stop, Admissions: c.Admissions, Retirements: c.Retirements, Used: c.Used,
 	}
 }

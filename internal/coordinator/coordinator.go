@@ -63,6 +63,8 @@ type Coordinator struct {
 	// Crash says what a lost worker did to end its own process, if anything. It is nil if workers have no processes of their own.
 	Crash func(ctx context.Context, job wire.Job, worker wire.Peer, hungUp bool) string
 	Plan  Planner
+
+	tunnels tunnels
 }
 
 // Run starts the job, resumes it or finds it finished, and returns its report.
@@ -70,6 +72,7 @@ type Coordinator struct {
 // ErrOver if it is a standby that hears of a stop and does not end the job itself.
 func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 	defer c.Listener.Close()
+	defer c.tunnels.close()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	switch {
@@ -77,7 +80,8 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 		defer c.tell(ctx, stopped(c.Config.Job, c.Config))()
 	case c.Config.Succeeds != 0:
 		others := slices.DeleteFunc(slices.Clone(c.Config.Coordinators), func(a string) bool { return a == c.Address })
-		defer watchForStop(ctx, c.Authority, stopped(c.Config.Job, c.Config), others, stop)()
+		ways := append(directWays(others...), c.Config.relayedWays(c.Authority, c.Config.Job, c.Address)...)
+		defer watchForStop(ctx, c.Authority, stopped(c.Config.Job, c.Config), ways, stop)()
 	}
 	r, err := c.run(ctx)
 	if errors.Is(context.Cause(ctx), ErrOver) && (r == nil || r.Epoch == 0) {

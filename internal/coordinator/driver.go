@@ -101,8 +101,10 @@ func (d *driver) run(interrupted context.Context) error {
 	d.readers = newReaders(d.Coordinator, d.log.Job)
 	s := &server{job: d.log.Job, run: d.Config.run(), epoch: d.log.Epoch, leader: leaderOf(d.log), ranks: d.Config.Ranks, authority: d.Authority, driver: d}
 	if !d.Config.Stop { // Otherwise tell has the listener, and no worker is wanted.
+		s.tunnels = d.openTunnels(s.job, s.epoch)
+		listeners := d.listenFor(s.job, s.epoch, d.Listener)
 		d.spawn(ctx, func() func() {
-			err := s.serve(ctx, d.Listener, s.handleIfRunning)
+			err := s.serve(ctx, listeners, s.handleIfRunning)
 			return func() { d.fail(err) }
 		})
 	}
@@ -159,7 +161,7 @@ func (d *driver) fail(err error) {
 
 func (d *driver) tick() {
 	for _, c := range d.machine.Late() {
-		if data, unanswered, err := control.Silence(d.conns[c].tcp); err == nil {
+		if data, unanswered, err := d.conns[c].Silence(); err == nil {
 			d.machine.Probed(c, data, unanswered)
 		}
 	}
@@ -277,12 +279,12 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 			select {
 			case s.outbox <- a.Message:
 			default:
-				control.Reset(s.tcp)
+				s.reset()
 			}
 		}
 	case machine.Hangup:
 		if s, ok := d.conns[a.Conn]; ok {
-			_ = s.tcp.SetDeadline(time.Now().Add(lingerTimeout))
+			_ = s.SetDeadline(time.Now().Add(lingerTimeout))
 			close(s.outbox)
 			delete(d.conns, a.Conn)
 		}
@@ -348,7 +350,11 @@ func (c *Coordinator) launch(ctx context.Context, ticket control.Ticket) error {
 		}
 	}
 	ticket.Signature = ticketSignature(c.Authority, ticket, c.Config.run())
-	payload, err := json.Marshal(control.Invocation{Ticket: ticket, Root: c.Authority.Root(), Coordinators: addresses, ShowExecutable: c.Config.Build.Executable != ""})
+	pass, err := c.passFor(ticket)
+	if err != nil {
+		return err
+	}
+	payload, err := json.Marshal(control.Invocation{Ticket: ticket, Root: c.Authority.Root(), Coordinators: addresses, Pass: pass, ShowExecutable: c.Config.Build.Executable != ""})
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ func (e *earlyLaunches) start(ctx context.Context, c *Coordinator, job wire.Job)
 	if e.answers != nil {
 		return
 	}
+	c.openTunnels(job, 0)
 	e.answers = map[earlyTicket]chan error{}
 	for r := range wire.Rank(c.Config.Ranks + c.Config.Spares) {
 		ticket, answer := control.Ticket{Job: job, Peer: machine.FirstHolder(r)}, make(chan error, 1)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"io"
 	"os"
@@ -162,7 +161,7 @@ func TestOnlyTheRunningLoopOfItsOwnJobIsASignOfLifeToAStandby(t *testing.T) {
 	g.adjust = func(c *Coordinator) { c.Events = event.NewRecorder(events, "") }
 	g.startCoordinator().admit()
 	credential := it.Must(g.Authority.Issue(identity.Name{Role: identity.Coordinator}))
-	leader := leaderWatch{dialer: tls.Dialer{Config: credential.TLS(identity.Only(identity.Coordinator))}}
+	leader := leaderWatch{config: credential.TLS(identity.Only(identity.Coordinator))}
 	defer leader.keep(0)
 	log := &joblog.History{Job: g.job}
 	if err := log.CatchUp(t.Context(), it.Must(store.Open(t.Context(), g.out))); err != nil {

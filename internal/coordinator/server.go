@@ -17,6 +17,8 @@ import (
 
 	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/net/listener"
+	"lockstep/internal/net/socket"
+	"lockstep/internal/net/tunnel"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -38,8 +40,23 @@ const (
 
 // workerConn is one authenticated connection from a worker.
 type workerConn struct {
-	tcp    *net.TCPConn
-	outbox chan control.Down
+	net.Conn // beneath TLS: a *net.TCPConn or a *tunnel.Stream
+	outbox   chan control.Down
+}
+
+// Silence is socket.Silence, from the kernel that the worker is connected to.
+func (c workerConn) Silence() (data, unanswered time.Duration, err error) {
+	if stream, relayed := c.Conn.(*tunnel.Stream); relayed {
+		return stream.Silence()
+	}
+	return socket.Silence(c.Conn.(*net.TCPConn))
+}
+
+func (c workerConn) reset() {
+	if tcp, direct := c.Conn.(*net.TCPConn); direct {
+		socket.Reset(tcp)
+	}
+	_ = c.Close()
 }
 
 // server turns connections into calls on the driver's loop.
@@ -51,6 +68,7 @@ type server struct {
 	ranks     int
 	authority *identity.Authority
 	driver    *driver
+	tunnels   *tunnel.Listener // nil without relays
 }
 
 func ticketSignature(a *identity.Authority, t control.Ticket, run wire.Run) []byte {
@@ -63,7 +81,7 @@ func (s *server) revocationSignature(r control.Revocation) []byte {
 }
 
 // serve accepts connections until ctx ends.
-func (s *server) serve(ctx context.Context, l net.Listener, handle func(context.Context, machine.Conn, *listener.Conn, *tls.Config)) error {
+func (s *server) serve(ctx context.Context, listeners []net.Listener, handle func(context.Context, machine.Conn, *listener.Conn, *tls.Config)) error {
 	credential, err := s.authority.Issue(identity.Name{Role: identity.Coordinator, Job: s.job, Peer: s.leader})
 	if err != nil {
 		return err
@@ -84,7 +102,7 @@ func (s *server) serve(ctx context.Context, l net.Listener, handle func(context.
 
 	var ids atomic.Uint64
 	acceptor := listener.NewAcceptor(2*s.ranks + spareUnauthenticated)
-	return acceptor.Serve(ctx, []net.Listener{l}, func(ctx context.Context, raw *listener.Conn) {
+	return acceptor.Serve(ctx, listeners, func(ctx context.Context, raw *listener.Conn) {
 		handle(ctx, machine.Conn(ids.Add(1)), raw, config)
 	})
 }
@@ -97,15 +115,17 @@ func (s *server) handleIfRunning(ctx context.Context, id machine.Conn, raw *list
 }
 
 func (s *server) handle(ctx context.Context, id machine.Conn, raw *listener.Conn, config *tls.Config) {
-	conn, tcp := tls.Server(raw, config), raw.Conn.(*net.TCPConn)
-	control.ResendSteadily(tcp)
-	_ = tcp.SetDeadline(time.Now().Add(helloTimeout))
+	conn := tls.Server(raw, config)
+	if tcp, direct := raw.Conn.(*net.TCPConn); direct {
+		socket.ResendSteadily(tcp)
+	}
+	_ = raw.SetDeadline(time.Now().Add(helloTimeout))
 	if conn.Handshake() != nil {
 		return
 	}
 	if name, err := identity.NameOf(conn.ConnectionState()); err == nil && name.Role == identity.Coordinator {
 		raw.Authenticated()
-		_ = tcp.SetDeadline(time.Time{})
+		_ = raw.SetDeadline(time.Time{})
 		s.driver.holdStandby(ctx, conn)
 		return
 	}
@@ -117,7 +137,7 @@ func (s *server) handle(ctx context.Context, id machine.Conn, raw *listener.Conn
 		return
 	}
 	raw.Authenticated()
-	_ = tcp.SetDeadline(time.Time{})
+	_ = raw.SetDeadline(time.Time{})
 
 	if hello.IsReaders() {
 		s.driver.readers.serve(ctx, conn, s.epoch)
@@ -125,16 +145,20 @@ func (s *server) handle(ctx context.Context, id machine.Conn, raw *listener.Conn
 	}
 	d, outbox := s.driver, make(chan control.Down, outboxSize)
 	d.post(ctx, func() {
-		d.conns[id] = workerConn{tcp, outbox}
+		d.conns[id] = workerConn{raw.Conn, outbox}
 		d.machine.Hello(id, hello, caller)
 	})
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	subject := certificateSubject{key: caller.Key, expires: time.Now().Add(d.Config.Lifetime + clockSkew)}
+	subject := &certificateSubject{key: caller.Key, expires: time.Now().Add(d.Config.Lifetime + clockSkew)}
 	wg.Go(func() { s.write(ctx, conn, subject, outbox) })
 	for {
 		var up control.Up
 		if err := wire.ReadMessage(conn, control.MaxMessage, &up); err != nil {
+			// The machine hears of a relay's loss only once a worker has had time to come back. A spare never does.
+			if errors.Is(err, tunnel.ErrLost) && subject.hasRank.Load() {
+				s.tunnels.AwaitCallers(ctx)
+			}
 			d.post(ctx, func() { d.machine.Closed(id, errors.Is(err, io.EOF)) })
 			return
 		}
@@ -195,10 +219,11 @@ func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.He
 type certificateSubject struct {
 	key     ed25519.PublicKey
 	expires time.Time
+	hasRank atomic.Bool // a certificate has been signed
 }
 
 // sign adds the signatures and the certificate, which the machine has no key to make.
-func (s *server) sign(down *control.Down, subject certificateSubject) (err error) {
+func (s *server) sign(down *control.Down, subject *certificateSubject) (err error) {
 	down.Revocations = slices.Clone(down.Revocations) // Other connections have the same list.
 	for i, r := range down.Revocations {
 		down.Revocations[i].Signature = s.revocationSignature(r)
@@ -207,12 +232,13 @@ func (s *server) sign(down *control.Down, subject certificateSubject) (err error
 		name := identity.Name{Role: identity.Worker, Job: s.job.In(s.run), Peer: w.Peer, Ranks: s.ranks, Expires: subject.expires}
 		w.Run, w.Signature = s.run, ticketSignature(s.authority, w.Ticket, s.run)
 		w.Certificate, err = s.authority.Sign(name, subject.key)
+		subject.hasRank.Store(true)
 	}
 	return err
 }
 
 // write sends a connection's messages until the driver closes its outbox.
-func (s *server) write(ctx context.Context, conn *tls.Conn, subject certificateSubject, outbox <-chan control.Down) {
+func (s *server) write(ctx context.Context, conn *tls.Conn, subject *certificateSubject, outbox <-chan control.Down) {
 	for {
 		select {
 		case <-ctx.Done():

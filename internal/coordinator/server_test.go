@@ -243,7 +243,7 @@ func TestOnlyAWorkerWithACertificateMaySendALongHello(t *testing.T) {
 	const ranks = 1000
 	d := it.New()
 	s := &server{job: 1, ranks: ranks, authority: d.Authority, driver: &driver{Coordinator: &Coordinator{}, calls: make(chan func(), 1)}}
-	address, _ := it.Serve(t, func(ctx context.Context, l ...net.Listener) error { return s.serve(ctx, l[0], s.handle) }, it.AnyPort)
+	address, _ := it.Serve(t, func(ctx context.Context, l ...net.Listener) error { return s.serve(ctx, l, s.handle) }, it.AnyPort)
 	hello := control.Hello{Ticket: control.Ticket{Job: s.job, Peer: machine.FirstHolder(0)}}
 	hello.Signature = ticketSignature(d.Authority, hello.Ticket, s.run)
 	for r := range wire.Rank(ranks) {

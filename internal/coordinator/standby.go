@@ -10,6 +10,7 @@ import (
 	"net"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -47,7 +48,7 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 	if err != nil {
 		return Config{}, err
 	}
-	leader := leaderWatch{dialer: tls.Dialer{Config: credential.TLS(identity.Only(identity.Coordinator))}}
+	leader := leaderWatch{config: credential.TLS(identity.Only(identity.Coordinator))}
 	defer leader.keep(0)
 
 	ctx, stop := context.WithCancelCause(ctx)
@@ -123,7 +124,8 @@ func Standby(ctx context.Context, url string, job wire.Job, authority *identity.
 				return Config{}, err
 			}
 			endWatch()
-			endWatch = watchForStop(ctx, authority, stopped(log.Job, config), config.Coordinators, stop)
+			leader.relayed = config.relayedWays(authority, log.Job, "")
+			endWatch = watchForStop(ctx, authority, stopped(log.Job, config), append(directWays(config.Coordinators...), leader.relayed...), stop)
 		}
 		if err != nil && !unusable || log.Next() != next || unanswered == nil && (log.Leader != nil || !unusable) {
 			seen = time.Now()
@@ -216,26 +218,52 @@ func (s *runStart) began(logged time.Time) time.Time {
 
 // leaderWatch is a standby's view of the coordinator in charge.
 type leaderWatch struct {
-	dialer tls.Dialer
+	config  *tls.Config
+	relayed []way
 	// conns are its last two connections. The last may have come too late to be told anything.
 	conns []net.Conn
 }
 
+// call tries every way to the leader at once. If none works, it returns the error of the direct one.
 func (l *leaderWatch) call(ctx context.Context, log *joblog.History) error {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
-	defer cancel()
-	conn, err := l.dialer.DialContext(ctx, "tcp", log.Leader.Address)
-	if err != nil {
-		return err
+	ctx, reached := context.WithCancel(ctx)
+	defer reached()
+	ways := append(directWays(log.Leader.Address), l.relayed...)
+	conns, errs := make([]net.Conn, len(ways)), make([]error, len(ways))
+	var calling sync.WaitGroup
+	for i, w := range ways {
+		calling.Go(func() {
+			if conns[i], errs[i] = l.callBy(ctx, w, log); errs[i] == nil {
+				reached()
+			}
+		})
 	}
-	// One that only tells of an ending names no job.
-	if name, _ := identity.NameOf(conn.(*tls.Conn).ConnectionState()); name.Job != 0 && (name.Job != log.Job || name.Peer != leaderOf(log)) {
-		_ = conn.Close()
-		return errors.New("the coordinator of another job, or of a copy, has the address")
+	calling.Wait()
+	first := slices.Index(errs, nil)
+	if first < 0 {
+		return errs[0]
+	}
+	for _, conn := range conns[first+1:] {
+		if conn != nil {
+			_ = conn.Close()
+		}
 	}
 	l.keep(1)
-	l.conns = append(l.conns, conn)
+	l.conns = append(l.conns, conns[first])
 	return nil
+}
+
+func (l *leaderWatch) callBy(ctx context.Context, w way, log *joblog.History) (net.Conn, error) {
+	conn, err := w.dial(ctx, l.config)
+	if err != nil {
+		return nil, err
+	}
+	// One that only tells of an ending names no job.
+	if name, _ := identity.NameOf(conn.ConnectionState()); name.Job != 0 && (name.Job != log.Job || name.Peer != leaderOf(log)) {
+		_ = conn.Close()
+		return nil, errors.New("the coordinator of another job, or of a copy, has the address")
+	}
+	return conn, nil
 }
 
 // leaderOf is what the certificate of a log's leader says of it. A copy of the job has the same id, and may have the same epoch.

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"sync"
 	"time"
 
@@ -42,6 +41,7 @@ func stopped(job wire.Job, c Config) ending { return ending{Job: job, Command: c
 func (c *Coordinator) TellOfSuccess(ctx context.Context, r *report.Report) {
 	ctx, cancel := context.WithTimeout(ctx, successNotice)
 	defer cancel()
+	defer c.tunnels.close()
 	defer c.tell(ctx, ending{Job: r.Job, Command: c.Config.Command, Succeeded: r})()
 	<-ctx.Done()
 }
@@ -56,7 +56,7 @@ func (c *Coordinator) tell(ctx context.Context, word ending) (end func()) {
 		if err != nil {
 			return // The log may yet tell them.
 		}
-		_ = acceptor.Serve(ctx, []net.Listener{c.Listener}, func(_ context.Context, raw *listener.Conn) {
+		_ = acceptor.Serve(ctx, c.listenFor(word.Job, lastEpoch, c.Listener), func(_ context.Context, raw *listener.Conn) {
 			_ = raw.SetDeadline(time.Now().Add(helloTimeout))
 			_ = wire.WriteMessage(tls.Server(raw, credential.TLS(identity.Only(identity.Coordinator))), word)
 		})
@@ -67,9 +67,9 @@ func (c *Coordinator) tell(ctx context.Context, word ending) (end func()) {
 	}
 }
 
-// watchForStop calls stop if a coordinator at one of the addresses tells of an ending.
-func watchForStop(ctx context.Context, authority *identity.Authority, want ending, addresses []string, stop context.CancelCauseFunc) (end func()) {
-	return keepCalling(ctx, authority, addresses, func(wire.Job) {}, func(got ending) {
+// watchForStop calls stop if a coordinator on one of the ways tells of an ending.
+func watchForStop(ctx context.Context, authority *identity.Authority, want ending, ways []way, stop context.CancelCauseFunc) (end func()) {
+	return keepCalling(ctx, authority, ways, func(wire.Job) {}, func(got ending) {
 		if got == want {
 			stop(ErrOver)
 		}
@@ -78,29 +78,29 @@ func watchForStop(ctx context.Context, authority *identity.Authority, want endin
 
 // WatchStandbys is for a command. It calls leads every few seconds while a standby is in charge of some job, and succeeded when one has finished the command's.
 func WatchStandbys(ctx context.Context, authority *identity.Authority, command string, standbys []string, leads func(wire.Job), succeeded func(*report.Report)) (end func()) {
-	return keepCalling(ctx, authority, standbys, leads, func(got ending) {
+	return keepCalling(ctx, authority, directWays(standbys...), leads, func(got ending) {
 		if got.Command == command && got.Succeeded != nil {
 			succeeded(got.Succeeded)
 		}
 	})
 }
 
-// keepCalling passes on what coordinators at some addresses lead and say, until the function that it returns is called.
-func keepCalling(ctx context.Context, authority *identity.Authority, addresses []string, leads func(wire.Job), says func(ending)) (end func()) {
+// keepCalling passes on what coordinators on some ways lead and say, until the function that it returns is called.
+func keepCalling(ctx context.Context, authority *identity.Authority, ways []way, leads func(wire.Job), says func(ending)) (end func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	credential, err := authority.Issue(identity.Name{Role: identity.Coordinator})
 	if err != nil {
 		return cancel // No coordinator can serve then either.
 	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: leaderTimeout}, Config: credential.TLS(identity.Only(identity.Coordinator))}
-	call := func(address string) {
-		conn, err := dialer.DialContext(ctx, "tcp", address)
+	config := credential.TLS(identity.Only(identity.Coordinator))
+	call := func(w way) {
+		conn, err := w.dial(ctx, config)
 		if err != nil {
 			return
 		}
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-		if name, _ := identity.NameOf(conn.(*tls.Conn).ConnectionState()); name.Job != 0 {
+		if name, _ := identity.NameOf(conn.ConnectionState()); name.Job != 0 {
 			leads(name.Job)
 		}
 		// The one in charge says nothing, and may be gone without a word.
@@ -111,10 +111,10 @@ func keepCalling(ctx context.Context, authority *identity.Authority, addresses [
 		}
 	}
 	var calling sync.WaitGroup
-	for _, address := range addresses {
+	for _, w := range ways {
 		calling.Go(func() {
 			for ctx.Err() == nil {
-				call(address)
+				call(w)
 				select {
 				case <-ctx.Done():
 				case <-time.After(standbyInterval):

@@ -47,7 +47,7 @@ func (c *Config) complete() error {
 		return fmt.Errorf("--link-burst needs a --link-rate that would carry it within %s", network.LongestBurst)
 	case c.MultiHost != nil && c.MultiHost.FirstPort <= c.MultiHost.Listen.Port() && c.MultiHost.Listen.Port() <= c.MultiHost.LastPort:
 		return fmt.Errorf("the lab host cannot listen on %s, which is one of its gateways' ports", c.MultiHost.Listen)
-	case c.Plain && (c.NAT != DefaultNAT || c.WorkersPerNAT != 1 || c.NATTimeout != DefaultNATTimeout || c.LinkRate != 0):
+	case c.Plain && (c.NAT != DefaultNAT || c.WorkersPerNAT != 1 || c.NATTimeout != DefaultNATTimeout || c.LinkRate != 0 || c.SubmitterNAT):
 		return errors.New("plain processes have no NAT to shape and no links to cap")
 	}
 	if err := c.Faults.Check(); err != nil {

@@ -42,6 +42,8 @@ type Config struct {
 	NATTimeout    time.Duration // after which an idle mapping is dropped silently
 	Lifetime      time.Duration // at which a worker is killed
 	Memory        int64         // resident bytes above which a worker is killed
+	// SubmitterNAT puts each coordinator behind a gateway. Off by default: see Local in package lockstep/lab.
+	SubmitterNAT bool
 	// LinkRate and LinkBurst are off by default: see lockstep.Job.
 	LinkRate  int64 // a worker's bytes a second, each way; 0 for no cap
 	LinkBurst int64 // bytes that it may move each way before that cap holds
@@ -77,7 +79,7 @@ type Config struct {
 // ShapesNetwork reports whether c asks for anything that plain processes cannot give,
 // if only for a default by name.
 func (c Config) ShapesNetwork() bool {
-	return c.NAT != "" || c.WorkersPerNAT != 0 || c.NATTimeout != 0 || c.LinkRate != 0 ||
+	return c.NAT != "" || c.WorkersPerNAT != 0 || c.NATTimeout != 0 || c.LinkRate != 0 || c.SubmitterNAT ||
 		slices.ContainsFunc(c.Faults.All(), func(f fault.Fault) bool { return f.Do.NeedsNetwork() })
 }
 

@@ -260,7 +260,11 @@ func (sv *supervisor) startService(call int, s Service) (pid int, watch func(), 
 	env[identity.SecretVariable] = sv.config.Secret
 	p := &process{role: s.Role, call: call, last: event.Event{Rank: event.NoRank}}
 	if sv.network != nil {
-		p.link, err = sv.network.AddService(s.Addresses)
+		if sv.config.SubmitterNAT && s.Role == identity.Coordinator {
+			p.link, err = sv.network.AddPrivateService(s.Addresses[0])
+		} else {
+			p.link, err = sv.network.AddService(s.Addresses)
+		}
 		if err != nil {
 			return 0, nil, err
 		}

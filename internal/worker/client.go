@@ -3,12 +3,9 @@ package worker
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"lockstep/internal/build"
@@ -24,7 +21,6 @@ const (
 	// time to get there before the worker is taken for dead.
 	redialAfter  = 5 * control.HeartbeatInterval / 2
 	pollInterval = 200 * time.Millisecond
-	dialTimeout  = 2 * time.Second
 	// stallTimeout is how long a handshake may take, and how long a message of any size may
 	// make no progress. It is generous, since a thousand workers may connect at once.
 	stallTimeout = 10 * time.Second
@@ -32,16 +28,11 @@ const (
 	orphanedAfter = 30 * time.Second
 	// spareTimeout is how long a spare waits on a silent coordinator. The next one may need its place in the quota.
 	spareTimeout = 5 * time.Second
-	// maxRefusals is how often a new worker may find nobody listening where the
-	// coordinator that launched it was. No other would honour its ticket.
-	maxRefusals = 3
 )
 
 var errOrphaned = errors.New("it has found no coordinator for " + orphanedAfter.String())
 
 var errPlanned = errors.New("the coordinator has planned the job, and must be dialled again")
-
-var errLauncherGone = errors.New("the coordinator that launched it has gone")
 
 // dismissal is a coordinator's reason for ending a worker that is not at fault.
 type dismissal string
@@ -98,13 +89,10 @@ func (c *coordinatorClient) search(ctx context.Context) (*control.Welcome, error
 	search, cancel := context.WithTimeoutCause(ctx, orphanedAfter, errOrphaned)
 	defer cancel()
 	search, giveUp := context.WithCancelCause(search)
-	var dialers sync.WaitGroup
+	dialers := &dialers{client: c, dialed: make(chan *controlConn)}
 	defer dialers.Wait()
 	defer giveUp(nil)
-	dialed := make(chan *controlConn)
-	for i, address := range c.invocation.Coordinators {
-		dialers.Go(func() { giveUp(c.keepDialing(search, address, time.Duration(min(i, 1))*pollInterval, dialed)) })
-	}
+	dialers.start(search, giveUp)
 	for {
 		select {
 		case <-search.Done():
@@ -113,7 +101,7 @@ func (c *coordinatorClient) search(ctx context.Context) (*control.Welcome, error
 			if heard, _ := c.current().state(); heard {
 				return nil, nil
 			}
-		case conn := <-dialed:
+		case conn := <-dialers.dialed:
 			// An answer that is arriving may outlast the search.
 			down, err := c.sendHello(ctx, conn)
 			if err == nil && down.Ahead != nil {
@@ -127,7 +115,7 @@ func (c *coordinatorClient) search(ctx context.Context) (*control.Welcome, error
 				c.use(ctx, conn)
 				return down.Welcome, nil
 			}
-			control.Reset(conn.tcp)
+			socket.Reset(conn.tcp)
 			if inCharge {
 				return nil, dismissed(down)
 			}
@@ -139,7 +127,7 @@ func (c *coordinatorClient) search(ctx context.Context) (*control.Welcome, error
 func (c *coordinatorClient) awaitPlan(ctx context.Context, conn *controlConn, ahead *control.Ahead) error {
 	planning, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	context.AfterFunc(planning, func() { control.Reset(conn.tcp) })
+	context.AfterFunc(planning, func() { socket.Reset(conn.tcp) })
 	c.ahead(planning, ahead)
 	for {
 		silence := time.AfterFunc(orphanedAfter, func() { end(errOrphaned) })
@@ -173,58 +161,8 @@ func (c *coordinatorClient) awaitRank(ctx context.Context) (*control.Welcome, er
 	}
 }
 
-// keepDialing dials one address again and again, and returns why it stopped. It does
-// not dial a coordinator whose kernel still acknowledges the existing connection:
-// that one is frozen, or busy, and a thousand more handshakes would not help.
-func (c *coordinatorClient) keepDialing(ctx context.Context, address string, wait time.Duration, dialed chan<- *controlConn) error {
-	for refusals := 0; ; wait = pollInterval {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(wait):
-		}
-		old := c.current()
-		if _, pathWorks := old.state(); pathWorks && old.address == address {
-			continue
-		}
-		conn, err := c.dial(ctx, address)
-		if old == nil && address == c.invocation.Coordinators[0] && errors.Is(err, syscall.ECONNREFUSED) {
-			refusals++
-		}
-		if refusals == maxRefusals {
-			return errLauncherGone
-		}
-		if err == nil {
-			select {
-			case dialed <- conn:
-			case <-ctx.Done():
-				control.Reset(conn.tcp)
-			}
-		}
-	}
-}
-
-// dial returns a connection whose handshake is done. A coordinator that is
-// frozen accepts connections and completes no handshake.
-func (c *coordinatorClient) dial(ctx context.Context, address string) (*controlConn, error) {
-	tcp, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	conn := &controlConn{address: address, tcp: tcp.(*net.TCPConn), broken: make(chan struct{})}
-	control.ResendSteadily(conn.tcp)
-	conn.tls = tls.Client(socket.PatientWriter{Conn: timedReader{tcp, &conn.readAt}, Timeout: stallTimeout}, c.credential.TLS(identity.Only(identity.Coordinator)))
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	if err := conn.tls.HandshakeContext(ctx); err != nil {
-		control.Reset(conn.tcp)
-		return nil, err
-	}
-	return conn, nil
-}
-
 func (c *coordinatorClient) sendHello(ctx context.Context, conn *controlConn) (down control.Down, err error) {
-	defer context.AfterFunc(ctx, func() { control.Reset(conn.tcp) })()
+	defer context.AfterFunc(ctx, func() { socket.Reset(conn.tcp) })()
 	c.mu.Lock()
 	hello := control.Hello{Ticket: c.invocation.Ticket, Version: wire.Version, Build: c.build, Memory: functionMemory(), Revocations: c.revocations.List()}
 	c.mu.Unlock()
@@ -249,7 +187,7 @@ func (c *coordinatorClient) use(ctx context.Context, conn *controlConn) {
 	c.conn = conn
 	c.mu.Unlock()
 	if old != nil {
-		control.Reset(old.tcp)
+		socket.Reset(old.tcp)
 		<-old.broken
 	}
 	c.readers.Go(func() {
@@ -327,7 +265,7 @@ func (c *coordinatorClient) send(up control.Up) {
 		reason := fmt.Sprintf("rank %d's checkpoint, with its report, is %v: report less, and save the rest as state", c.invocation.Rank, err)
 		c.sendOutcome(control.Up{Attempt: up.Attempt, Failure: &control.Failure{Recovery: control.Fail, Reason: reason}})
 	case err != nil:
-		control.Reset(conn.tcp)
+		socket.Reset(conn.tcp)
 	}
 }
 

@@ -16,11 +16,13 @@ import (
 // controlConn is one connection to a coordinator. A large message is not silence: one
 // may take any time, in either direction, as long as its bytes keep moving.
 type controlConn struct {
-	address string
-	tcp     *net.TCPConn
-	tls     *tls.Conn
-	broken  chan struct{}
-	readAt  atomic.Pointer[time.Time]
+	way way
+	// coordinator is the address of the one that the way has led to.
+	coordinator string
+	tcp         *net.TCPConn
+	tls         *tls.Conn
+	broken      chan struct{}
+	readAt      atomic.Pointer[time.Time]
 }
 
 // timedReader notes when a connection last gave data.
@@ -37,9 +39,9 @@ func (r timedReader) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// silence is control.Silence. Where TCP_INFO is denied, it goes by the last read, and by whether anything sent is unacknowledged.
+// silence is socket.Silence. Where TCP_INFO is denied, it goes by the last read, and by whether anything sent is unacknowledged.
 func (conn *controlConn) silence() (data, unanswered time.Duration, err error) {
-	if data, unanswered, err = control.Silence(conn.tcp); data != control.NoEvidence {
+	if data, unanswered, err = socket.Silence(conn.tcp); data != socket.NoEvidence {
 		return data, unanswered, err
 	}
 	raw, err := conn.tcp.SyscallConn()
@@ -72,7 +74,7 @@ func (conn *controlConn) receive(in io.Reader) (down control.Down, err error) {
 			case <-time.After(control.HeartbeatInterval):
 			}
 		}
-		control.Reset(conn.tcp)
+		socket.Reset(conn.tcp)
 	}).Stop()
 	err = wire.ReadMessage(io.MultiReader(bytes.NewReader(first[:]), in), control.MaxMessage, &down)
 	return down, err

@@ -28,7 +28,11 @@ func dialFakeCoordinator(t *testing.T) (*coordinatorClient, *controlConn, *tls.C
 		accepted <- conn
 	}()
 	c := &coordinatorClient{credential: *deployment.Worker(1, 0, 1), inbox: make(chan control.Down, 1), revocations: control.Revocations{}}
-	conn, coordinator := it.Must(c.dial(t.Context(), listener.Addr().String())), <-accepted
+	conn := it.Must(c.connectBy(t.Context(), way{address: listener.Addr().String()}, ""))
+	if err := conn.shakeHands(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	coordinator := <-accepted
 	t.Cleanup(func() { coordinator.Close(); c.close() })
 	return c, conn, coordinator
 }

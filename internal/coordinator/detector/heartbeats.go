@@ -102,7 +102,7 @@ func (d *Detector) gapUnderLoad() time.Duration {
 	return max(together, control.HeartbeatInterval+loadFactor*(gaps[len(gaps)-many]-control.HeartbeatInterval))
 }
 
-// Probed notes the result of control.Silence for a rank. A message that
+// Probed notes the result of socket.Silence for a rank. A message that
 // has arrived and is not yet read is the coordinator's delay, not the worker's.
 func (d *Detector) Probed(r wire.Rank, sinceData, unanswered time.Duration) {
 	w := &d.workers[r]

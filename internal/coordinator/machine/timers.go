@@ -30,7 +30,7 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
-// Probed handles the result of control.Silence for a connection.
+// Probed handles the result of socket.Silence for a connection.
 func (m *Machine) Probed(c Conn, data, unanswered time.Duration) {
 	if r, ok := m.conns[c]; ok {
 		m.detector.Probed(r, data, unanswered)

@@ -76,8 +76,12 @@ func (l *Attachment) Flush() error { return l.gateway.forget(everywhere) }
 func (n *Network) Flush() error {
 	var all errgroup.Group
 	n.mu.Lock()
+	gateways := slices.Clone(n.privateGateways)
 	for _, gns := range n.namespaces {
-		if ns := gns.ns; ns != nil {
+		gateways = append(gateways, gns.ns)
+	}
+	for _, ns := range gateways {
+		if ns != nil {
 			all.Go(func() error {
 				return ns.do(func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
 			})

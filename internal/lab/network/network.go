@@ -92,6 +92,8 @@ type Network struct {
 	idle         []*gateway // longest idle first
 	filling      *gateway
 	reservations []reservation
+	// privateGateways are those of AddPrivateService.
+	privateGateways []*namespace
 }
 
 // New builds the router. Gateways are built as workers come.
@@ -177,13 +179,16 @@ type Attachment struct {
 // AddService returns a link straight to the router, or to their Host. The addresses are taken
 // from any link that had them.
 func (n *Network) AddService(addresses []netip.Addr) (*Attachment, error) {
+	if n.host != nil && n.config.Host.Addresses.Contains(addresses[0]) {
+		return n.attach(n.host, addresses)
+	}
+	return n.attach(n.router, addresses)
+}
+
+func (n *Network) attach(upper *namespace, addresses []netip.Addr) (*Attachment, error) {
 	ns, err := newNamespace(nil)
 	if err != nil {
 		return nil, err
-	}
-	upper := n.router
-	if n.host != nil && n.config.Host.Addresses.Contains(addresses[0]) {
-		upper = n.host
 	}
 	c, err := n.connect(upper, ns, addresses)
 	if err != nil {

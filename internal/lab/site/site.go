@@ -17,11 +17,16 @@ type Lab struct {
 	*lab.Lab
 	// Env is added to the services' environment.
 	Env []string
+	// SubmitterNAT is as in the lab's Config.
+	SubmitterNAT bool
 }
 
 // Address implements submit.Site.
 func (l Lab) Address(role identity.Role, n int) (submit.Address, error) {
 	address := netip.AddrPortFrom(l.Lab.Address(role, n), port).String()
+	if l.SubmitterNAT && role == identity.Coordinator { // The address is its gateway's.
+		return submit.Address{Listen: netip.AddrPortFrom(netip.IPv4Unspecified(), port).String(), Public: address}, nil
+	}
 	return submit.Address{Listen: address, Public: address}, nil
 }
 

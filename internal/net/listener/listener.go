@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,9 +29,16 @@ type Listener struct {
 	WriteTimeout time.Duration
 
 	config   *tls.Config
+	routes   map[string]route // by protocol
 	acceptor *Acceptor
 	quota    quota
 	refused  atomic.Int64
+}
+
+// route is for the connections whose handshake names one protocol.
+type route struct {
+	roles  []identity.Role
+	handle Handler
 }
 
 // New returns a listener that presents role's certificate.
@@ -39,14 +47,41 @@ func New(authority *identity.Authority, role identity.Role) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := credential.TLS(func(n identity.Name) error {
-		if n.Peer.Rank < 0 || int(n.Peer.Rank) >= n.Ranks || n.Ranks > wire.MaxRanks {
-			return fmt.Errorf("there is no rank %d of %d", n.Peer.Rank, n.Ranks)
-		}
-		return identity.Only(identity.Worker)(n)
-	})
-	config.DynamicRecordSizingDisabled = true
-	return &Listener{config: config, acceptor: NewAcceptor(maxUnauthenticated)}, nil
+	l := &Listener{routes: map[string]route{}, acceptor: NewAcceptor(maxUnauthenticated)}
+	l.config = credential.TLS(func(identity.Name) error { return nil })
+	l.config.DynamicRecordSizingDisabled = true
+	signed := l.config.VerifyConnection
+	l.config.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(signed(state), l.checkRole(state)) }
+	return l, nil
+}
+
+// Route has handle serve those who name a protocol in their handshake, and have one of some roles. It comes before Serve.
+func (l *Listener) Route(protocol string, handle Handler, roles ...identity.Role) {
+	l.routes[protocol], l.config.NextProtos = route{roles, handle}, append(l.config.NextProtos, protocol)
+}
+
+func (l *Listener) checkRole(state tls.ConnectionState) error {
+	n, err := identity.NameOf(state)
+	switch r, routed := l.routes[state.NegotiatedProtocol]; {
+	case err != nil:
+		return err
+	case routed && slices.Contains(r.roles, n.Role):
+		return nil
+	case routed:
+		return fmt.Errorf("%s is not for a %s", state.NegotiatedProtocol, n.Role)
+	case n.Peer.Rank < 0 || int(n.Peer.Rank) >= n.Ranks || n.Ranks > wire.MaxRanks:
+		return fmt.Errorf("there is no rank %d of %d", n.Peer.Rank, n.Ranks)
+	}
+	return identity.Only(identity.Worker)(n)
+}
+
+// TCP returns what lies beneath a connection that a Handler was given.
+func TCP(conn *tls.Conn) *net.TCPConn {
+	beneath := conn.NetConn()
+	if patient, ok := beneath.(socket.PatientWriter); ok {
+		beneath = patient.Conn
+	}
+	return beneath.(*Conn).Conn.(*net.TCPConn)
 }
 
 // Refused counts the connections that never showed a worker's certificate that was good.
@@ -56,7 +91,7 @@ func (l *Listener) Refused() int64 { return l.refused.Load() }
 // returns, the certificate expires or the service stops.
 type Handler func(ctx context.Context, conn *tls.Conn, name identity.Name)
 
-// Serve runs handle for each worker that connects. When ctx ends it closes the
+// Serve runs handle for each worker that connects and names no protocol. When ctx ends it closes the
 // listeners, waits for the handlers and returns nil.
 func (l *Listener) Serve(ctx context.Context, listeners []net.Listener, handle Handler) error {
 	return l.acceptor.Serve(ctx, listeners, func(ctx context.Context, raw *Conn) {
@@ -84,8 +119,17 @@ func (l *Listener) Serve(ctx context.Context, listeners []net.Listener, handle H
 		ctx, cancel := context.WithDeadline(ctx, name.Expires)
 		defer cancel()
 		context.AfterFunc(ctx, func() { _ = raw.Close() })
-		defer l.quota.take(name, raw)()
-		handle(ctx, conn, name)
+		protocol := conn.ConnectionState().NegotiatedProtocol
+		release, admitted := l.quota.take(name, protocol, raw)
+		if !admitted {
+			return
+		}
+		defer release()
+		if r, routed := l.routes[protocol]; routed {
+			r.handle(ctx, conn, name)
+		} else {
+			handle(ctx, conn, name)
+		}
 	})
 }
 

@@ -21,14 +21,20 @@ type quota struct {
 
 // workerID is the same for all the certificates that one incarnation is given.
 type workerID struct {
-	job  wire.Job
-	peer wire.Peer
+	role     identity.Role
+	job      wire.Job
+	peer     wire.Peer
+	protocol string
 }
 
 // take counts conn until release is called. It makes room by closing the
-// worker's oldest connection, which its NAT may long have forgotten.
-func (q *quota) take(name identity.Name, conn net.Conn) (release func()) {
-	key := workerID{name.Job, name.Peer}
+// worker's oldest connection, which its NAT may long have forgotten. But anyone who has
+// seen an invocation has its pass, and must not close the connection of the worker that got the rank.
+func (q *quota) take(name identity.Name, protocol string, conn net.Conn) (release func(), admitted bool) {
+	if name.Role == identity.Coordinator {
+		return func() {}, true // It has the secret, and could make any certificate.
+	}
+	key := workerID{name.Role, name.Job, name.Peer, protocol}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.open == nil {
@@ -36,6 +42,9 @@ func (q *quota) take(name identity.Name, conn net.Conn) (release func()) {
 	}
 	conns := q.open[key]
 	if len(conns) == maxPerCertificate {
+		if name.Role == identity.Pass {
+			return nil, false
+		}
 		_ = conns[0].Close()
 		conns = slices.Delete(conns, 0, 1)
 	}
@@ -47,5 +56,5 @@ func (q *quota) take(name identity.Name, conn net.Conn) (release func()) {
 		if len(q.open[key]) == 0 {
 			delete(q.open, key)
 		}
-	}
+	}, true
 }

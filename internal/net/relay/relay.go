@@ -6,6 +6,8 @@
 //
 // A relay loses nothing silently. When a receiver is slow its senders wait, and
 // when it is gone they are told.
+//
+// On connections of their own, it also joins workers to a coordinator that has dialled it: see package tunnel.
 package relay
 
 import (
@@ -23,6 +25,7 @@ import (
 	"lockstep/internal/net/descriptors"
 	"lockstep/internal/net/listener"
 	"lockstep/internal/net/socket"
+	"lockstep/internal/net/tunnel"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 )
@@ -35,6 +38,8 @@ type Server struct {
 	listener   *listener.Listener
 	maxWorkers int
 	bytes      atomic.Int64
+	hub        tunnel.Hub
+	calls      atomic.Int64 // to coordinators. Each takes a descriptor, as a worker does
 
 	mu      sync.RWMutex
 	workers map[jobRank]*worker
@@ -54,7 +59,20 @@ func New(authority *identity.Authority) (*Server, error) {
 	}
 	s := &Server{Log: os.Stderr, listener: l, maxWorkers: descriptors.ForWorkers(socket.Limit()), workers: map[jobRank]*worker{}}
 	l.WriteTimeout, l.Explain = writeTimeout, s.explain
+	l.Route(tunnel.OpenProtocol, s.hold, identity.Coordinator)
+	l.Route(tunnel.CallProtocol, s.connect, identity.Pass, identity.Worker, identity.Coordinator)
 	return s, nil
+}
+
+func (s *Server) hold(_ context.Context, conn *tls.Conn, name identity.Name) {
+	s.hub.Hold(conn, listener.TCP(conn), name.Job)
+}
+
+func (s *Server) connect(ctx context.Context, conn *tls.Conn, name identity.Name) {
+	defer s.calls.Add(-1)
+	if s.calls.Add(1)+s.Stats().Workers <= int64(s.maxWorkers) {
+		s.hub.Connect(ctx, conn, listener.TCP(conn), name.Job)
+	}
 }
 
 // explain logs a refusal once a minute at most, since every worker meets it, and keeps trying.
@@ -100,7 +118,7 @@ func (s *Server) attach(w *worker) bool {
 	defer s.mu.Unlock()
 	key := jobRank{w.name.Job, w.name.Peer.Rank}
 	switch old := s.workers[key]; {
-	case old == nil && len(s.workers) >= s.maxWorkers:
+	case old == nil && len(s.workers)+int(s.calls.Load()) >= s.maxWorkers:
 		return false
 	case old != nil && old.name.Peer.Incarnation > w.name.Peer.Incarnation:
 		return false

@@ -76,6 +76,7 @@ func New(authority *identity.Authority, options Options) (*Server, error) {
 	}
 	s := &Server{id: rand.Text(), listener: l, options: options, jobs: map[jobKey]*roster{}, places: map[place]int{}}
 	l.WriteTimeout = writeTimeout
+	l.Route(relaysProtocol, s.nameRelays, identity.Coordinator)
 	l.Explain = func(conn *tls.Conn, refusal error) { _ = s.send(conn, greeting{Refusal: refusal.Error()}) }
 	return s, nil
 }

@@ -78,9 +78,10 @@ func (l *coordinatorProcess) signal(s syscall.Signal) {
 	}
 }
 
-// notice is an event from a coordinator, its exit, or why it could not be started. Without from, it is a standby's news.
+// notice is an event from a coordinator, its exit, or why it could not be started. Without from, it is a standby's news, or names the relays.
 type notice struct {
 	standby standbyNews
+	relays  []string
 	from    *coordinatorProcess
 	event   event.Event
 	exited  bool
@@ -123,7 +124,8 @@ type supervisor struct {
 	publishedBy, openedBy wire.Epoch
 }
 
-func supervise(ctx context.Context, site Site, job Job) *report.Report {
+// supervise runs a job's coordinators. running are the addresses of a rendezvous that this command has not started.
+func supervise(ctx context.Context, site Site, job Job, running []string) *report.Report {
 	own, err := addresses(site, identity.Coordinator, addressCount)
 	if err != nil {
 		return Stopped(job.Config, report.Refused, err)
@@ -140,6 +142,9 @@ func supervise(ctx context.Context, site Site, job Job) *report.Report {
 	defer s.watchStandbys(standbys)()
 	defer finish()
 
+	if job.Authority != nil {
+		s.learnRelays(running)
+	}
 	if err := s.startNext(); err != nil {
 		return Stopped(job.Config, report.Refused, err)
 	}
@@ -311,7 +316,9 @@ func (s *supervisor) follow(ctx context.Context) (*report.Report, error) {
 				err = s.replace(fmt.Sprint("has been silent for ", time.Duration(s.silentFor)*tick), false)
 			}
 		case n := <-s.notices:
-			if n.from == nil {
+			if n.relays != nil {
+				err = s.onRelays(n.relays)
+			} else if n.from == nil {
 				s.onStandby(n.standby)
 			} else if n.err != nil {
 				err = n.err

@@ -26,16 +26,17 @@ import (
 const ChildVariable = "LOCKSTEP_IS_SERVICE"
 
 // ErrNoHost says that a Local needs its Host.
-var ErrNoHost = errors.New("workers on Lambda must be told this machine's public address: give --advertise")
+var ErrNoHost = errors.New("workers on Lambda must be told this machine's public address: give --advertise, or a --rendezvous that has relays")
 
 // Local is the Site for workers that run elsewhere, on Lambda or on lab hosts.
 // The services are children of this process.
 type Local struct {
 	Workers launch.Config
 	Secret  string
-	// Host is this machine as the workers reach it. With lab hosts it may be
-	// left out: it is then the address from which this machine reaches them.
-	Host string
+	// Host is this machine as the workers reach it. With lab hosts or a Rendezvous it may be
+	// left out: it is then the address from which this machine reaches the first of them.
+	Host       string
+	Rendezvous []string
 	// Port is the first of the consecutive ports that the services listen on,
 	// or zero for any that are free.
 	Port int
@@ -94,11 +95,12 @@ func (l *Local) freePort() (int, error) {
 }
 
 func (l *Local) findHost() error {
-	if len(l.Workers.Endpoints) == 0 {
+	facing := slices.Concat(l.Workers.Endpoints, l.Rendezvous)
+	if len(facing) == 0 {
 		return ErrNoHost
 	}
 	// Connecting a UDP socket picks a route and sends nothing.
-	route, err := net.Dial("udp4", l.Workers.Endpoints[0])
+	route, err := net.Dial("udp4", facing[0])
 	if err != nil {
 		return err
 	}

@@ -17,16 +17,16 @@ import (
 // Services says how workers on other machines reach a job's coordinator,
 // rendezvous and relays, which are started on this one.
 type Services struct {
-	// Advertise is this machine's address as workers reach it. For Hosts, the
+	// Advertise is this machine's address as workers reach it. For Hosts or with a Rendezvous, the
 	// default is the address from which this machine reaches them.
 	Advertise string
 	// FirstPort is the first of 6 consecutive ports, and one more for each relay,
 	// that the services listen on. The default is any that are free.
 	FirstPort int
 	// Rendezvous, if set, are the addresses of a running rendezvous. It is used,
-	// with its relays, and none is started.
+	// with its relays, and none is started. Workers that cannot reach this machine then call the coordinator through those relays.
 	// It outlives the submitter's machine, as Standbys need; no gain was measured. It is off because somebody must keep it
-	// running. Set it with Standbys, or to share one among jobs. journal/shared-services.md has what sharing risks.
+	// running. Set it behind a NAT, with Standbys, or to share one among jobs. journal/shared-services.md has what sharing risks.
 	Rendezvous []string
 	// Standbys are more addresses at which workers look for a coordinator. They
 	// need Rendezvous. docs/production.md describes both.
@@ -116,7 +116,7 @@ func (r Remote) Run(ctx context.Context, s Submission, env []string) (*report.Re
 	secret, err := r.secret()
 	s.Authority, _ = identity.NewAuthority(secret) // It fails as that has.
 	return s.Supervise(ctx, func(stdout io.Writer) (ClosingSite, error) {
-		return &Local{Workers: r.Workers, Secret: secret, Host: r.Advertise, Port: r.FirstPort, Env: env, Events: stdout, Stderr: s.Progress}, err
+		return &Local{Workers: r.Workers, Secret: secret, Host: r.Advertise, Rendezvous: r.Rendezvous, Port: r.FirstPort, Env: env, Events: stdout, Stderr: s.Progress}, err
 	}, false)
 }
 

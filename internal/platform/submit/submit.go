@@ -73,7 +73,9 @@ type Job struct {
 	// Executable has the program in it. It is this process's own if empty.
 	Executable string
 	Relays     int
-	// Authority, if not nil, lets the command call its standbys.
+	// BehindNAT says that workers can reach the coordinators only through the relays that are started.
+	BehindNAT bool
+	// Authority, if not nil, lets the command call its standbys, and ask a running rendezvous for its relays.
 	Authority *identity.Authority
 	// Watch is given each event of the coordinators, one at a time.
 	Watch func(event.Event)
@@ -90,7 +92,8 @@ func Run(ctx context.Context, site Site, job Job) *report.Report {
 	defer fail(nil)
 
 	job.Config.Platform = site.Platform()
-	if len(job.Config.Rendezvous) == 0 {
+	running := job.Config.Rendezvous
+	if len(running) == 0 {
 		services, err := rendezvousAndRelays(site, job.Relays)
 		if err != nil {
 			return Stopped(job.Config, report.Refused, err)
@@ -98,9 +101,12 @@ func Run(ctx context.Context, site Site, job Job) *report.Report {
 		job.Config.Rendezvous = []string{services[0].Addresses[0].Public}
 		for _, s := range services {
 			supervisors.Go(func() { fail(keepRunning(ctx, site, s)) })
+			if job.BehindNAT && s.Role == identity.Relay {
+				job.Config.Relays = append(job.Config.Relays, s.Addresses[0].Public)
+			}
 		}
 	}
-	return supervise(ctx, site, job)
+	return supervise(ctx, site, job, running)
 }
 
 // Stopped returns the report of a job for which no coordinator wrote one. It

@@ -40,6 +40,7 @@ type Role string
 // The roles.
 const (
 	Applicant   Role = "applicant" // a worker that has a ticket and no rank yet
+	Pass        Role = "pass"      // the same to a relay, which lets it call its job's coordinator and do nothing else
 	Worker      Role = "worker"
 	Coordinator Role = "coordinator"
 	Rendezvous  Role = "rendezvous"
