@@ -7,37 +7,52 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
+	"lockstep/deploy/lambda"
 	"lockstep/internal/platform/deploy"
 	"lockstep/internal/python/library"
 )
 
 func deployCommand() *cobra.Command {
 	var (
-		target deploy.Target
-		py     pythonFlags
+		target   deploy.Target
+		py       pythonFlags
+		template string
 	)
 	cmd := &cobra.Command{
-		Use:   "deploy DIRECTORY|EXECUTABLE|FILE.py",
-		Short: "Put a program of your own on Lambda",
+		Use:   "deploy [DIRECTORY|EXECUTABLE|FILE.py]",
+		Short: "Put Lockstep, or a program of your own, on Lambda",
 		Long: `Deploy packs a program as the code of a Lambda function, and gives it to a
 function that exists, or writes the zip, or both. Given the directory of a Go program's
-source, it builds it first, exactly as run does.
-docs/lambda.md says how to make the function.
+source, it builds it first, exactly as run does. Given nothing, it packs this command, for joins and queries.
+--template writes the CloudFormation template that makes the function: see docs/lambda.md.
 
 For a Python program it packs this command and the program's requirements, and changes the
 function's runtime to Python. The source itself travels with each job.`,
-		Example: `  lockstep deploy . --lambda lockstep-worker
+		Example: `  lockstep deploy --zip lambda.zip --template template.yaml
+  lockstep deploy . --lambda lockstep-worker
   lockstep deploy ./examples/primes --arch arm64 --zip s3://code/primes-1.zip
   lockstep deploy program.py --lambda lockstep-worker --zip s3://code/program-1.zip`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			if target.Function == "" && target.Zip == "" {
+			hasCode := target.Function != "" || target.Zip != ""
+			if !hasCode && (template == "" || len(paths) > 0) {
 				return refusal{errors.New("--lambda and --zip name nothing: give a function, a URL or both")}
 			}
+			if template != "" {
+				if err := os.WriteFile(template, lambda.Template, 0o666); err != nil || !hasCode {
+					return err
+				}
+			}
 			var err error
+			if len(paths) == 0 {
+				if paths, err = thisCommand(); err != nil {
+					return refusal{err}
+				}
+			}
 			if target.Arch, err = archFor(cmd, target.Function, target.Arch); err != nil {
 				return refusal{fmt.Errorf("%w: deploy to each by itself, or give --arch", err)}
 			}
@@ -59,6 +74,7 @@ function's runtime to Python. The source itself travels with each job.`,
 	flags := cmd.Flags()
 	flags.StringVar(&target.Function, "lambda", "", "replace the code of this `function`, or of several with commas, and wait until it is ready")
 	flags.StringVar(&target.Zip, "zip", "", "write the zip to this `URL`; Lambda takes one of over 50 MB only from s3://")
+	flags.StringVar(&template, "template", "", "write the CloudFormation template to this `file`")
 	// For the choices other than the default, see deploy.Target.Arch.
 	choiceFlag(cmd, &target.Arch, "arch", "the processor to change the function to, or that of a zip alone", deploy.AMD64, deploy.ARM64)
 	section(flags, "For Python", func() {
@@ -66,8 +82,17 @@ function's runtime to Python. The source itself travels with each job.`,
 		flags.StringVar(&py.Version, "python-version", "3.13", "the `version` of Lambda's Python, from 3.12")
 		flags.StringVar(&py.worker, "worker", "", "this release's `executable` for Linux on --arch (default: this one)")
 	})
-	cmd.MarkFlagsOneRequired("lambda", "zip")
+	cmd.MarkFlagsOneRequired("lambda", "zip", "template")
 	return cmd
+}
+
+// thisCommand returns the argument for which no argument stands.
+func thisCommand() ([]string, error) {
+	if runtime.GOOS != "linux" {
+		return nil, errors.New("a function needs this release's executable for Linux: name the one from its archive")
+	}
+	self, err := os.Executable()
+	return []string{self}, err
 }
 
 // archFor returns a function's own processor, unless --arch was given or there is none to ask.

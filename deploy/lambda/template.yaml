@@ -1,10 +1,10 @@
 AWSTemplateFormatVersion: "2010-09-09"
-Description: Lockstep's worker function, the policies for whoever submits its jobs, and a machine to submit them from.
+Description: Lockstep's worker function, the policies for whoever submits its jobs, and a machine to submit them from or through.
 
 Parameters:
   CodeBucket:
     Type: String
-    Description: The bucket that holds the zip from `make lambda` or `lockstep deploy`.
+    Description: The bucket that holds the zip from `lockstep deploy`.
   CodeKey:
     Type: String
     Description: Its key. Give each build a new one, or the function keeps the old code.
@@ -66,11 +66,17 @@ Parameters:
   VpcId:
     Type: String
     Default: ""
-    Description: With SubnetId, where the submitting machine goes. Leave both empty to use a machine of your own.
+    Description: With SubnetId, where the machine goes. Leave both empty to use a machine of your own.
   SubnetId:
     Type: String
     Default: ""
     Description: A subnet of that VPC with a route to an internet gateway.
+  # The default is the larger machine, which stacks had before there was a choice. See journal/no-inbound-port.md.
+  Machine:
+    Type: String
+    Default: submitter
+    AllowedValues: [submitter, services]
+    Description: With services, it is a small machine with only a rendezvous and a relay, and jobs are submitted from anywhere.
   SubmitterSize:
     Type: String
     Default: xlarge
@@ -83,12 +89,19 @@ Rules:
     Assertions:
       - Assert: !Not [!Equals [!Ref VpcId, ""]]
         AssertDescription: SubnetId needs VpcId.
+  ServicesNeedASubnet:
+    RuleCondition: !Equals [!Ref Machine, services]
+    Assertions:
+      - Assert: !Not [!Equals [!Ref SubnetId, ""]]
+        AssertDescription: Machine=services needs VpcId and SubnetId.
 
 Conditions:
   HasSecondInput: !Not [!Equals [!Ref SecondInputBucket, ""]]
   HasMoreInputs: !Not [!Equals [!Join ["", !Ref MoreInputArns], ""]]
   HasKey: !Not [!Equals [!Ref KmsKeyArn, ""]]
-  HasSubmitter: !And [!Not [!Equals [!Ref VpcId, ""]], !Not [!Equals [!Ref SubnetId, ""]]]
+  HasMachine: !And [!Not [!Equals [!Ref VpcId, ""]], !Not [!Equals [!Ref SubnetId, ""]]]
+  HasSubmitter: !And [!Condition HasMachine, !Equals [!Ref Machine, submitter]]
+  HasServices: !And [!Condition HasMachine, !Equals [!Ref Machine, services]]
   IsArm: !Equals [!Ref Architecture, arm64]
 
 Resources:
@@ -247,6 +260,13 @@ Resources:
             Effect: Allow
             Action: s3:ListBucketMultipartUploads
             Resource: !Sub "arn:${AWS::Partition}:s3:::${OutputBucket}"
+          - !If
+            - HasServices
+            - Sid: ReadTheSecret
+              Effect: Allow
+              Action: secretsmanager:GetSecretValue
+              Resource: !Ref Secret
+            - !Ref AWS::NoValue
 
   # The coordinator, the rendezvous and the relays run here, for as long as a job does.
   Submitter:
@@ -289,28 +309,28 @@ Resources:
 
   Address:
     Type: AWS::EC2::EIP
-    Condition: HasSubmitter
+    Condition: HasMachine
     Properties:
       Domain: vpc
 
   AddressOfSubmitter:
     Type: AWS::EC2::EIPAssociation
-    Condition: HasSubmitter
+    Condition: HasMachine
     Properties:
       AllocationId: !GetAtt Address.AllocationId
-      InstanceId: !Ref Submitter
+      InstanceId: !If [HasServices, !Ref Services, !Ref Submitter]
 
   Firewall:
     Type: AWS::EC2::SecurityGroup
-    Condition: HasSubmitter
+    Condition: HasMachine
     Properties:
       GroupDescription: Lets workers reach the services of a Lockstep job.
       VpcId: !Ref VpcId
       SecurityGroupIngress:
         - Description: Functions have no fixed addresses. The services talk only to holders of a certificate of the job.
           IpProtocol: tcp
-          FromPort: 7410
-          ToPort: 7417
+          FromPort: !If [HasServices, 7400, 7410]
+          ToPort: !If [HasServices, 7402, 7417]
           CidrIp: 0.0.0.0/0
 
   SubmitterProfile:
@@ -344,6 +364,106 @@ Resources:
                 Action: lambda:GetFunction
                 Resource: !GetAtt Worker.Arn
 
+  # 64 hex digits, which the services and the submitters share.
+  Secret:
+    Type: AWS::SecretsManager::Secret
+    Condition: HasServices
+    DeletionPolicy: Delete
+    UpdateReplacePolicy: Delete
+    Properties:
+      Description: LOCKSTEP_SECRET. Whoever has it can join any job of this stack.
+      GenerateSecretString:
+        PasswordLength: 64
+        ExcludeUppercase: true
+        ExcludePunctuation: true
+        ExcludeCharacters: ghijklmnopqrstuvwxyz
+        RequireEachIncludedType: false
+
+  # The rendezvous and a relay run here all the time. A coordinator runs wherever its job is submitted, and dials them.
+  Services:
+    Type: AWS::EC2::Instance
+    Condition: HasServices
+    Properties:
+      ImageId: !Sub "{{resolve:ssm:/aws/service/ami-amazon-linux-latest/al2023-ami-kernel-default-${Architecture}}}"
+      InstanceType: !If [IsArm, t4g.small, t3.small]
+      SubnetId: !Ref SubnetId
+      SecurityGroupIds: [!Ref Firewall]
+      IamInstanceProfile: !Ref ServicesProfile
+      MetadataOptions: {HttpTokens: required}
+      Tags: [{Key: Name, Value: !Sub "${AWS::StackName}-services"}]
+      UserData:
+        Fn::Base64: !Sub |
+          #!/bin/sh
+          service() {
+            cat > /etc/systemd/system/lockstep-$1.service <<END
+          [Unit]
+          StartLimitIntervalSec=0
+          [Service]
+          ExecStart=/usr/local/bin/lockstep $*
+          EnvironmentFile=/etc/lockstep.env
+          DynamicUser=yes
+          LimitNOFILE=65536
+          Restart=always
+          [Install]
+          WantedBy=multi-user.target
+          END
+            systemctl enable lockstep-$1
+          }
+          service relay --listen :7402
+          service rendezvous --listen :7400,:7401 --relays ${Address}:7402
+
+          # The command is the function's own executable, so that both speak one version of the protocol.
+          cat > /usr/local/bin/lockstep-update <<'END'
+          #!/bin/sh
+          set -eu
+          umask 077
+          cd "$(mktemp -d)"
+          trap 'rm -r "$PWD"' EXIT
+          secret=$(aws secretsmanager get-secret-value --region ${AWS::Region} --secret-id ${Secret} --query SecretString --output text)
+          echo "LOCKSTEP_SECRET=$secret" > /etc/lockstep.env
+          curl -fsS -o code.zip "$(aws lambda get-function --region ${AWS::Region} --function-name ${Worker} --query Code.Location --output text)"
+          python3 -m zipfile -e code.zip .
+          install bootstrap /usr/local/bin/lockstep
+          systemctl restart lockstep-relay lockstep-rendezvous
+          END
+          chmod +x /usr/local/bin/lockstep-update
+
+          # The machine may have no public address yet.
+          for _ in $(seq 30); do /usr/local/bin/lockstep-update && exit; sleep 10; done
+          exit 1
+
+  ServicesProfile:
+    Type: AWS::IAM::InstanceProfile
+    Condition: HasServices
+    Properties:
+      Roles: [!Ref ServicesRole]
+
+  # It has no right to the data, and none to start workers.
+  ServicesRole:
+    Type: AWS::IAM::Role
+    Condition: HasServices
+    Properties:
+      AssumeRolePolicyDocument:
+        Version: "2012-10-17"
+        Statement:
+          - Effect: Allow
+            Principal: {Service: ec2.amazonaws.com}
+            Action: sts:AssumeRole
+      ManagedPolicyArns: [!Sub "arn:${AWS::Partition}:iam::aws:policy/AmazonSSMManagedInstanceCore"]
+      Policies:
+        - PolicyName: update
+          PolicyDocument:
+            Version: "2012-10-17"
+            Statement:
+              - Sid: FetchTheCommand
+                Effect: Allow
+                Action: lambda:GetFunction
+                Resource: !GetAtt Worker.Arn
+              - Sid: ReadTheSecret
+                Effect: Allow
+                Action: secretsmanager:GetSecretValue
+                Resource: !Ref Secret
+
 Outputs:
   Function:
     Description: The value for --lambda.
@@ -359,3 +479,15 @@ Outputs:
     Condition: HasSubmitter
     Description: The value for --advertise.
     Value: !Ref Address
+  Services:
+    Condition: HasServices
+    Description: The target for `aws ssm start-session`.
+    Value: !Ref Services
+  Rendezvous:
+    Condition: HasServices
+    Description: The value for --rendezvous.
+    Value: !Sub "${Address}:7400"
+  Secret:
+    Condition: HasServices
+    Description: The id under which Secrets Manager has LOCKSTEP_SECRET.
+    Value: !Ref Secret

@@ -31,10 +31,10 @@ type deployment struct {
 	flags   []string // for a job
 }
 
-func deploy(t *testing.T) *deployment {
+func deploy(t *testing.T, env ...string) *deployment {
 	ctx, cancel := context.WithTimeout(t.Context(), command.Timeout)
 	t.Cleanup(cancel)
-	d := &deployment{t: t, ctx: ctx, env: []string{secretSetting}, standby: command.FreeAddress(t)}
+	d := &deployment{t: t, ctx: ctx, env: append(env, secretSetting), standby: command.FreeAddress(t)}
 	host, down, rendezvous, relay := command.FreeAddress(t), command.FreeAddress(t), command.FreeAddress(t), command.FreeAddress(t)
 	d.start("lab-host", "--no-namespaces", "--listen", host, "--events", t.TempDir()+"/workers")
 	d.start("relay", "--listen", relay)

@@ -1,0 +1,74 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+
+	"lockstep/test/command"
+	"lockstep/test/duck"
+	"lockstep/test/promises"
+)
+
+// submitterFaults have the coordinator behind a gateway, so that every worker calls it through a relay.
+func submitterFaults() map[string]scenario {
+	const relay, relays, coordinator = `"role": "relay", `, `"role": "relay", "count": 2, `, `"role": "coordinator", `
+	all := map[string]scenario{
+		// The relay's kernel goes on acknowledging all that the coordinator sends to these.
+		"submitter-behind-nat-loses-workers": {script: findsEachKindOfLoss, faults: []string{
+			on("shuffled", 3, killSelf), on("shuffled", 4, vanishSelf), on("opened", 6, `"do": "freeze", "ranks": [2]`),
+		}},
+		"submitter-behind-nat-loses-coordinators": {calm: true, faults: []string{
+			on("opened", 2, killSelf), on("accepted", 4, vanishSelf), on("saved", 6, freezeSelf+`, "for": "5s"`),
+		}},
+		"submitter-behind-nat-loses-a-relay": {script: losesNobody, slow: true, faults: []string{
+			on("opened", 2, relay+`"do": "kill"`), on("shuffled", 3, relay+`"do": "freeze", "for": "7s"`), on("shuffled", 6, relay+`"do": "kill-silently"`),
+		}},
+		"submitter-behind-nat-loses-all-relays": {script: losesNobody, slow: true, faults: []string{
+			on("shuffled", 3, relays+`"do": "kill"`), on("shuffled", 4, relays+`"do": "cut-off", "for": "10s"`),
+		}},
+		"submitter-behind-nat-loses-its-mappings": {script: losesNobody, slow: true, faults: []string{
+			on("opened", 3, `"do": "flush"`), on("opened", 6, coordinator+`"do": "cut-off", "for": "8s"`),
+		}},
+		"submitter-behind-nat-shares-the-relays-with-all-rows": {script: losesNobody, slow: true, flags: []string{"--nat", "symmetric"}, faults: []string{
+			on("opened", 2, relays+`"do": "slow", "rate": "20mbit"`),
+		}},
+	}
+	for name, s := range all {
+		s.flags = append(s.flags, "--submitter-nat")
+		all[name] = s
+	}
+	return all
+}
+
+func losesNobody(s *harness) {
+	if result := s.succeedLocally(s.start()); result.Takeovers > 0 {
+		s.Errorf("%d coordinators were replaced", result.Takeovers)
+	}
+}
+
+func findsEachKindOfLoss(s *harness) {
+	s.succeed(s.start())
+	var reasons []string
+	for _, e := range s.events() {
+		if e.Kind == "evicted" && slices.ContainsFunc(s.events(), func(f promises.Event) bool { return f.Kind == "fault" && f.Holder == e.Holder }) {
+			reasons = append(reasons, e.Reason)
+		}
+	}
+	if !slices.Contains(reasons, "it stopped answering") || !slices.Contains(reasons, "it stopped running") {
+		s.Errorf("a worker that had vanished and one that was frozen were not both found: %q", reasons)
+	}
+}
+
+func TestThePythonExampleEqualsDuckDBFromBehindNAT(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
+	command.Succeed(t, nil, "gen", "--out", data, "--variants", "300000", "--samples", "45000", "--file-rows", "6000")
+	out := runPython(t, "../../examples/alleles/alleles.py", []string{"--args", data, "--workers", "5", "--memory", "2GiB", "--submitter-nat"},
+		on("shuffled", 1, `"do": "kill-silently", "self": true`),
+		on("shuffled", 2, `"do": "kill", "role": "coordinator"`),
+		on("began", 3, `"do": "kill", "role": "relay", "count": 2`),
+		on("began", 4, `"do": "kill", "role": "coordinator"`), on("began", 4, `"do": "kill", "role": "relay"`), on("began", 4, `"do": "kill"`))
+	if err := duck.CompareAlleles(data, out); err != nil {
+		t.Error(err)
+	}
+}
