@@ -21,7 +21,7 @@ func submitterFaults() map[string]scenario {
 			on("opened", 2, killSelf), on("accepted", 4, vanishSelf), on("saved", 6, freezeSelf+`, "for": "5s"`),
 		}},
 		"submitter-behind-nat-loses-a-relay": {script: losesNobody, slow: true, faults: []string{
-			on("opened", 2, relay+`"do": "kill"`), on("shuffled", 3, relay+`"do": "freeze", "for": "7s"`), on("shuffled", 6, relay+`"do": "kill-silently"`),
+			on("shuffled", 3, relay+`"do": "freeze", "for": "7s"`), on("shuffled", 5, relay+`"do": "kill-silently"`), on("opened", 7, relay+`"do": "kill"`),
 		}},
 		"submitter-behind-nat-loses-all-relays": {script: losesNobody, slow: true, faults: []string{
 			on("shuffled", 3, relays+`"do": "kill"`), on("shuffled", 4, relays+`"do": "cut-off", "for": "10s"`),
@@ -30,7 +30,7 @@ func submitterFaults() map[string]scenario {
 			on("opened", 3, `"do": "flush"`), on("opened", 6, coordinator+`"do": "cut-off", "for": "8s"`),
 		}},
 		"submitter-behind-nat-shares-the-relays-with-all-rows": {script: losesNobody, slow: true, flags: []string{"--nat", "symmetric"}, faults: []string{
-			on("opened", 2, relays+`"do": "slow", "rate": "20mbit"`),
+			on("opened", 2, relays+`"do": "slow", "rate": "8mbit"`),
 		}},
 	}
 	for name, s := range all {
