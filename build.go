@@ -17,7 +17,7 @@ import (
 // mark is the same for every processor and every way of building, and changes with every edit.
 // A pattern cannot leave out the tests, so the hash does. A test says when a file needs another pattern.
 //
-//go:embed go.mod [a-z]*.go cmd/lockstep/[a-z]*.go lab/[a-z]*.go store/[a-z]*.go join/[a-z]*.go query/[a-z]*.go
+//go:embed go.mod [a-z]*.go cmd/lockstep/[a-z]*.go lab/[a-z]*.go store/[a-z]*.go join/[a-z]*.go query/[a-z]*.go deploy/lambda/*
 //go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/*/*/*/[a-z]*.go internal/*/*/*/*/[a-z]*.go
 //go:embed store/*/[a-z]*.go store/*/*/[a-z]*.go
 //go:embed python/[a-z]*.go python/src/lockstep/[_a-z]*.py python/src/lockstep/*/[_a-z]*.py internal/*/*/[_a-z]*.py internal/report/htmlreport/*.html

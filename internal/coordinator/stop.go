@@ -50,13 +50,14 @@ func (c *Coordinator) TellOfSuccess(ctx context.Context, r *report.Report) {
 func (c *Coordinator) tell(ctx context.Context, word ending) (end func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	acceptor := listener.NewAcceptor(2*c.Config.Ranks + spareUnauthenticated)
+	listeners := c.listenFor(word.Job, lastEpoch, c.Listener)
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		credential, err := c.Authority.Issue(identity.Name{Role: identity.Coordinator})
 		if err != nil {
 			return // The log may yet tell them.
 		}
-		_ = acceptor.Serve(ctx, c.listenFor(word.Job, lastEpoch, c.Listener), func(_ context.Context, raw *listener.Conn) {
+		_ = acceptor.Serve(ctx, listeners, func(_ context.Context, raw *listener.Conn) {
 			_ = raw.SetDeadline(time.Now().Add(helloTimeout))
 			_ = wire.WriteMessage(tls.Server(raw, credential.TLS(identity.Only(identity.Coordinator))), word)
 		})
