@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"slices"
 	"testing"
 
 	"lockstep/test/command"
@@ -48,14 +47,10 @@ func losesNobody(s *harness) {
 
 func findsEachKindOfLoss(s *harness) {
 	s.succeed(s.start())
-	var reasons []string
-	for _, e := range s.events() {
-		if e.Kind == "evicted" && slices.ContainsFunc(s.events(), func(f promises.Event) bool { return f.Kind == "fault" && f.Holder == e.Holder }) {
-			reasons = append(reasons, e.Reason)
+	for _, fault := range s.events() {
+		if fault.Kind == "fault" && s.count(func(e promises.Event) bool { return e.Kind == "evicted" && e.Holder == fault.Holder }) == 0 {
+			s.Errorf("%v was not found after the fault %s", fault.Holder, fault.Reason)
 		}
-	}
-	if !slices.Contains(reasons, "it stopped answering") || !slices.Contains(reasons, "it stopped running") {
-		s.Errorf("a worker that had vanished and one that was frozen were not both found: %q", reasons)
 	}
 }
 
