@@ -55,6 +55,14 @@ func (b *Batch) RangeSize(from, to int) (n int) {
 	return n
 }
 
+// SizeBound returns the sum of the columns'.
+func (b *Batch) SizeBound(from, to int) (n int) {
+	for i := range b.Columns {
+		n += b.Columns[i].SizeBound(from, to)
+	}
+	return n
+}
+
 // Reset empties the batch and keeps its memory.
 func (b *Batch) Reset() {
 	for i := range b.Columns {

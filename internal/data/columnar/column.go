@@ -2,6 +2,7 @@ package columnar
 
 import (
 	"bytes"
+	"cmp"
 	"unsafe"
 
 	"lockstep/internal/data/columnar/mem"
@@ -140,23 +141,33 @@ func (c *Column) Levels(first, end int) []byte {
 const OffsetSize = 8
 
 // RangeSize returns the bytes that a range of rows takes in a flat column.
-func (c *Column) RangeSize(from, to int) (n int) {
+func (c *Column) RangeSize(from, to int) int {
+	switch {
+	case c.Leaf.Width > 0:
+		return c.FixedSize(from, to)
+	case c.Dictionary != nil:
+		return c.FixedSize(from, to) + c.expandedSize(from, to)
+	}
+	return c.FixedSize(from, to) + len(c.SlotData(c.SlotRange(from, to)))
+}
+
+// SizeBound is at least RangeSize. It looks at the rows of a dictionary vector only if some entry is long.
+func (c *Column) SizeBound(from, to int) int {
+	const long = 128
+	if d := c.Dictionary; d != nil && c.Leaf.Width == 0 && d.Longest <= long {
+		return c.FixedSize(from, to) + d.Longest*(to-from)
+	}
+	return c.RangeSize(from, to)
+}
+
+// FixedSize is RangeSize without the values that vary in length.
+func (c *Column) FixedSize(from, to int) int {
 	first, end := c.SlotRange(from, to)
-	if c.Dictionary != nil {
-		n = c.expandedSize(from, to)
-	} else {
-		n = len(c.SlotData(first, end))
-	}
-	if c.Leaf.Width == 0 {
-		n += OffsetSize * (end - first)
-	}
-	if len(c.Def) > 0 {
-		n += end - first
-	}
+	perSlot := cmp.Or(c.Leaf.Width, OffsetSize) + mem.Bit(len(c.Def) > 0)
 	if c.Leaf.MaxRep > 0 {
-		n += end - first + OffsetSize*(to-from)
+		return (perSlot+1)*(end-first) + OffsetSize*(to-from)
 	}
-	return n
+	return perSlot * (end - first)
 }
 
 func (c *Column) sizeOf(rows []int32) (n int) {

@@ -2,6 +2,7 @@ package columnar
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"math/bits"
 
@@ -34,14 +35,12 @@ const (
 type dictionaryBuilder struct {
 	limits  DictionaryLimits
 	entries Column
-	keys    []uint64 // of each entry
+	keys    []uint64 // of each entry, but for the latest that were trusted
 	// table uses open addressing. A slot is 0, or has an entry's index plus 1 in as many bits as number the slots. The bits above those
 	// are from the key's hash, so that a new value seldom has to be compared with another, which would be a cache miss.
 	table []uint32
 	shift uint
 	room  int // the entries that there may be before the table grows, or the limit is reached
-	// behind says that the table lacks some entries: see trust.
-	behind bool
 }
 
 func (d *dictionaryBuilder) reset(leaf *Leaf, limits DictionaryLimits) {
@@ -53,7 +52,7 @@ func (d *dictionaryBuilder) reset(leaf *Leaf, limits DictionaryLimits) {
 
 func (d *dictionaryBuilder) resize(size int) {
 	clear(mem.Resize(&d.table, size))
-	d.behind, d.shift = false, uint(64-bits.TrailingZeros(uint(size)))
+	d.shift = uint(64 - bits.TrailingZeros(uint(size)))
 	for i, key := range d.keys {
 		at, tag := d.home(key)
 		for d.table[at] != 0 {
@@ -86,7 +85,7 @@ func (d *dictionaryBuilder) grow() (ok bool) {
 
 // truncate keeps the first n entries. Nothing may be looked up afterwards.
 func (d *dictionaryBuilder) truncate(n int) {
-	d.entries.Data, d.keys = d.entries.SlotData(0, n), d.keys[:n]
+	d.entries.Data, d.keys = d.entries.SlotData(0, n), d.keys[:min(n, len(d.keys))]
 	if d.entries.Leaf.Width == 0 {
 		d.entries.Offsets = d.entries.Offsets[:n+1]
 	}
@@ -100,9 +99,7 @@ func (d *dictionaryBuilder) home(key uint64) (at int, tag uint32) {
 
 // index appends each value's index, or appends nothing and reports that the dictionary is full.
 func (d *dictionaryBuilder) index(values *Column, indexes *[]int32) bool {
-	if d.behind {
-		d.resize(max(len(d.table), 4<<bits.Len(uint(len(d.keys)))))
-	}
+	d.catchUp()
 	before := len(*indexes)
 	out := mem.Extend(indexes, values.Slots())
 	for done := 0; done < len(out); {
@@ -123,17 +120,43 @@ func (d *dictionaryBuilder) index(values *Column, indexes *[]int32) bool {
 	return true
 }
 
-// trust makes entries of numbers without looking them up, if there is room.
-func trust[T uint32 | uint64](d *dictionaryBuilder, numbers []T, data []byte) (ok bool) {
-	if len(d.keys)+len(numbers) > d.limits.Entries || len(d.entries.Data)+len(data) > d.limits.Bytes {
+func (d *dictionaryBuilder) len() int {
+	if d.entries.Leaf == nil {
+		return 0
+	}
+	return d.entries.Slots()
+}
+
+// trust makes entries of values without looking them up, if there is room.
+func (d *dictionaryBuilder) trust(values *Column) (ok bool) {
+	n := values.Slots()
+	size := len(d.entries.Data) + len(values.SlotData(0, n))
+	if !d.limits.Soft && (d.len()+n > d.limits.Entries || size > d.limits.Bytes) {
 		return false
 	}
-	keys := mem.Extend(&d.keys, len(numbers))
-	for i, v := range numbers {
-		keys[i] = uint64(v)
-	}
-	d.entries.Data, d.behind = append(mem.Grow(d.entries.Data, len(data)), data...), true
+	d.makeRoom(size)
+	d.entries.AppendSlots(values, 0, n)
 	return true
+}
+
+// catchUp puts the entries that were trusted into the table.
+func (d *dictionaryBuilder) catchUp() {
+	before := len(d.keys)
+	keys := mem.Extend(&d.keys, d.len()-before)
+	if len(keys) == 0 {
+		return
+	}
+	for i := range keys {
+		switch v := d.entries.Bytes(before + i); d.entries.Leaf.Width {
+		case 4:
+			keys[i] = uint64(binary.LittleEndian.Uint32(v))
+		case 8:
+			keys[i] = binary.LittleEndian.Uint64(v)
+		default:
+			keys[i] = keyOf(v)
+		}
+	}
+	d.resize(max(len(d.table), 4<<bits.Len(uint(len(d.keys)))))
 }
 
 // The slots of so many values are fetched together, and then stay in the nearest cache.
@@ -193,6 +216,13 @@ const (
 	sameAgain = math.MaxUint64 &^ wholeKey
 )
 
+func keyOf(v []byte) uint64 {
+	if len(v) < wholeKey {
+		return mem.Head(v) | uint64(len(v))
+	}
+	return xxh3.Hash(v) | wholeKey
+}
+
 // indexBytes is indexNumbers for the values from first on, of any other width.
 func (d *dictionaryBuilder) indexBytes(values *Column, first int, out []int32) (done int) {
 	var buffer [stretchValues]uint64
@@ -205,7 +235,7 @@ func (d *dictionaryBuilder) indexBytes(values *Column, first int, out []int32) (
 		case len(v) >= longValue && bytes.Equal(v, last):
 			keys[i] = sameAgain
 		default:
-			keys[i], last = xxh3.Hash(v)|wholeKey, v
+			keys[i], last = keyOf(v), v
 		}
 	}
 	prefetch(d, keys)
@@ -234,16 +264,19 @@ next:
 
 // add appends an entry, if there is room.
 func (d *dictionaryBuilder) add(key uint64, v []byte) (ok bool) {
-	data := d.entries.Data
-	n := len(data) + len(v)
+	n := len(d.entries.Data) + len(v)
 	if len(d.keys) == d.room || !d.limits.Soft && n > d.limits.Bytes {
 		return false
 	}
-	if n > max(cap(data), CachedBytes) && n <= d.limits.Bytes {
-		// Large steps, because memory costs nothing until it is touched and each step touches all of it again.
-		d.entries.Data = append(make([]byte, 0, min(4*n, d.limits.Bytes)), data...)
-	}
+	d.makeRoom(n)
 	d.entries.AppendBytes(v)
 	d.keys = append(mem.Grow(d.keys, 1), key)
 	return true
+}
+
+// makeRoom lets the entries have n bytes. It takes large steps, because memory costs nothing until it is touched and each step touches all of it again.
+func (d *dictionaryBuilder) makeRoom(n int) {
+	if data := d.entries.Data; n > max(cap(data), CachedBytes) && n <= d.limits.Bytes {
+		d.entries.Data = append(mem.Fresh(min(4*n, d.limits.Bytes))[:0], data...)
+	}
 }

@@ -1,12 +1,6 @@
 package columnar
 
-import (
-	"math"
-
-	"github.com/parquet-go/parquet-go/format"
-
-	"lockstep/internal/data/columnar/mem"
-)
+import "lockstep/internal/data/columnar/mem"
 
 // DictionaryEncoder turns values into indexes into a dictionary that it builds,
 // for a compressed frame or for a Parquet page.
@@ -16,17 +10,22 @@ import (
 // can, may take its entries to be distinct. Equal numbers nearly always do.
 type DictionaryEncoder struct {
 	Limits DictionaryLimits
+	// Private says that no reader sees the entries, so strings may be treated like numbers.
+	Private bool
 	// Indexes has one for each value that was added. The caller may shorten it.
 	Indexes []int32
 
 	dictionary  dictionaryBuilder
 	translation translation // from the latest dictionary vector
-	// While that vector's entries are distinct and are first used in their own order, ours are the first inStep of them, but for
-	// one NULL at hole. Its indexes then need no table, which would seldom be in the cache. Otherwise inStep is negative.
-	inStep, hole int32
-}
 
-const noHole = math.MaxInt32
+	// A vector's entries are mostly first used in their own order, as a Picker's are. An index above all earlier ones
+	// is then new and any other is not, which needs no look at a table that would seldom be in the cache.
+	highest  int32
+	fresh    []int32 // the new highest indexes of the latest values
+	isAlone  bool    // all of our entries are from that vector's dictionary
+	isInStep bool    // and they are its first ones, so the translation's table is not kept
+	looked   int     // of its entries have been looked up
+}
 
 // Reset begins a new dictionary.
 func (x *DictionaryEncoder) Reset(leaf *Leaf) {
@@ -36,7 +35,7 @@ func (x *DictionaryEncoder) Reset(leaf *Leaf) {
 }
 
 // Len returns the number of entries.
-func (x *DictionaryEncoder) Len() int { return len(x.dictionary.keys) }
+func (x *DictionaryEncoder) Len() int { return x.dictionary.len() }
 
 // Entries returns the dictionary, which the caller must not change.
 func (x *DictionaryEncoder) Entries() *Column { return &x.dictionary.entries }
@@ -44,95 +43,122 @@ func (x *DictionaryEncoder) Entries() *Column { return &x.dictionary.entries }
 // Truncate discards all but the first n entries. Nothing may be added until Reset.
 func (x *DictionaryEncoder) Truncate(n int) { x.dictionary.truncate(n) }
 
-// Add encodes values, which has no nulls. If the dictionary is full, it adds no index and returns false.
+// Add encodes values, which has no nulls. If the dictionary is full, it adds no index and returns false. Nothing may then be added until Reset.
 func (x *DictionaryEncoder) Add(values, scratch *Column) (ok bool) {
 	if values.Dictionary != nil {
 		return x.translate(values, scratch)
 	}
+	x.leaveStep()
+	x.isAlone = false
 	return x.dictionary.index(values, &x.Indexes)
 }
 
 // translate is Add for a dictionary vector. It looks up only the entries that it has not met.
 func (x *DictionaryEncoder) translate(values, scratch *Column) bool {
-	before, t := len(x.Indexes), &x.translation
+	t, indexes := &x.translation, values.Indexes
 	if t.from != values.Dictionary {
 		t.forget()
-		t.from, x.inStep, x.hole = values.Dictionary, 0, noHole
+		t.from, x.highest, x.fresh, x.looked = values.Dictionary, -1, x.fresh[:0], 0
+		x.isAlone, x.isInStep = x.Len() == 0, x.Len() == 0
 	}
-	if x.inStep >= 0 && x.keepStep(values, scratch) {
+	if !x.isInStep && len(x.fresh) == 0 && x.addKnown(indexes) {
 		return true
 	}
-	t.follow(values.Dictionary)
-	if x.inStep >= 0 {
+	x.findFresh(indexes)
+	if x.Len()+len(x.fresh) != int(x.highest)+1 {
+		x.leaveStep()
+	}
+	switch {
+	case !x.addEntries(x.fresh, scratch):
+		return false
+	case x.isInStep:
+		x.Indexes = append(mem.Grow(x.Indexes, len(indexes)), indexes...)
+		return true
+	case x.addKnown(indexes):
+		return true
+	}
+	rest := t.begin(indexes)
+	if !x.addEntries(rest, scratch) {
+		return false
+	}
+	t.seen = t.seen[:len(t.seen)-len(rest)] // Both have noted them.
+	return x.addKnown(indexes)
+}
+
+// addKnown adds some indexes if all of their entries have been met.
+func (x *DictionaryEncoder) addKnown(indexes []int32) (ok bool) {
+	before, t := len(x.Indexes), &x.translation
+	t.follow(t.from)
+	if ok = t.lookUp(indexes, mem.Extend(&x.Indexes, len(indexes))); !ok {
 		x.Indexes = x.Indexes[:before]
-		x.breakStep()
 	}
-	if t.lookUp(values.Indexes, mem.Extend(&x.Indexes, values.Slots())) {
+	return ok
+}
+
+func (x *DictionaryEncoder) findFresh(indexes []int32) {
+	fresh, n, highest := mem.Resize(&x.fresh, len(indexes)), 0, x.highest
+	for _, entry := range indexes {
+		fresh[n] = entry
+		n, highest = n+mem.Bit(entry > highest), max(highest, entry)
+	}
+	x.fresh, x.highest = fresh[:n], highest
+}
+
+// addEntries gives places to some of the vector's entries, which are distinct and have none.
+func (x *DictionaryEncoder) addEntries(entries []int32, scratch *Column) bool {
+	if len(entries) == 0 {
 		return true
 	}
-	fresh := t.begin(values.Indexes)
-	scratch.Reset(values.Leaf)
-	scratch.GatherValues(&values.Dictionary.Entries, fresh)
-	x.Indexes = x.Indexes[:before]
-	if !x.dictionary.index(scratch, &x.Indexes) {
+	d, t, before, end := &x.dictionary, &x.translation, x.Len(), len(x.Indexes)
+	values := *scratch
+	if x.isInStep {
+		from := t.from.Entries
+		from.Def = nil
+		values = from.Present(before, before+len(entries), nil)
+	} else {
+		values.Reset(d.entries.Leaf)
+		values.GatherValues(&t.from.Entries, entries)
+		*scratch = values
+	}
+	trusts := x.trusts()
+	if trusts && !d.trust(&values) || !trusts && !d.index(&values, &x.Indexes) {
 		return false
 	}
-	for i, entry := range fresh {
-		t.table[entry] = x.Indexes[before+i]
+	places := x.Indexes[end:]
+	x.Indexes, x.looked = x.Indexes[:end], x.looked+len(entries)
+	if x.isInStep && x.Len() == before+len(entries) {
+		return true
 	}
-	x.Indexes = x.Indexes[:before]
-	gatherFixed(mem.Extend(&x.Indexes, values.Slots()), t.table, values.Indexes)
+	x.leaveStepAt(before)
+	t.follow(t.from)
+	t.seen = append(mem.Grow(t.seen, len(entries)), entries...)
+	if trusts {
+		for i, entry := range entries {
+			t.table[entry] = int32(before + i)
+		}
+	}
+	for i, place := range places {
+		t.table[entries[i]] = place
+	}
 	return true
 }
 
-// keepStep is translate while the two dictionaries are in step. It reports whether they still are.
-func (x *DictionaryEncoder) keepStep(values, scratch *Column) bool {
-	entries, next, hole := &values.Dictionary.Entries, x.inStep, x.hole
-	if x.Len() != placeOf(next, hole) {
-		return false
-	}
-	out := mem.Extend(&x.Indexes, values.Slots())
-	for i, entry := range values.Indexes {
-		if entry > next || entry == hole {
-			if entry != next+1 || hole != noHole || !entries.Null(int(next)) {
-				return false
-			}
-			hole, next = next, entry
-		}
-		out[i], next = int32(placeOf(entry, hole)), next+int32(mem.Bit(entry == next))
-	}
-	fresh, end := entries.Present(int(x.inStep), int(next), scratch), len(x.Indexes)
-	if !x.addFresh(&fresh) || x.Len() != placeOf(next, hole) {
-		return false
-	}
-	x.Indexes, x.inStep, x.hole = x.Indexes[:end], next, hole
-	return true
+// trusts reports whether the vector's entries may be taken to differ. If so many have nearly all done
+// so, they are drawn from a million or more, and a row group repeats too few to be worth finding.
+func (x *DictionaryEncoder) trusts() bool {
+	const enough, mostEqual = 4096, 8
+	return x.isAlone && x.looked >= enough && x.looked-x.Len() <= mostEqual && !x.Limits.Dense && (x.Private || x.Entries().Leaf.Width > 0)
 }
 
-// addFresh adds entries of a vector that is in step. They are looked up only to see that they are new.
-func (x *DictionaryEncoder) addFresh(fresh *Column) (ok bool) {
-	// Numbers of which so many have all differed are drawn from millions. A row group repeats too few to be worth finding.
-	const trustedAfter = 4096
-	if d := &x.dictionary; x.Len() >= trustedAfter && !d.limits.Dense {
-		switch fresh.Leaf.Physical {
-		case format.Int32, format.Float:
-			return trust(d, mem.View[uint32](fresh.Data), fresh.Data)
-		case format.Int64, format.Double:
-			return trust(d, mem.View[uint64](fresh.Data), fresh.Data)
+func (x *DictionaryEncoder) leaveStep() { x.leaveStepAt(x.Len()) }
+
+// leaveStepAt puts the n entries that were in step into the table.
+func (x *DictionaryEncoder) leaveStepAt(n int) {
+	if t := &x.translation; x.isInStep && t.from != nil {
+		t.follow(t.from)
+		for entry := range int32(n) {
+			t.table[entry], t.seen = entry, append(t.seen, entry)
 		}
 	}
-	return x.dictionary.index(fresh, &x.Indexes)
-}
-
-func placeOf(entry, hole int32) int { return int(entry) - mem.Bit(entry > hole) }
-
-// breakStep puts the entries that were in step into the table.
-func (x *DictionaryEncoder) breakStep() {
-	t := &x.translation
-	for entry := range x.inStep {
-		if entry != x.hole {
-			t.table[entry], t.seen = int32(placeOf(entry, x.hole)), append(t.seen, entry)
-		}
-	}
-	x.inStep = -1
+	x.isInStep = false
 }

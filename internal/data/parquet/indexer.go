@@ -22,8 +22,9 @@ const (
 // measures whether that pays. Its Indexes are those of the open page.
 type indexer struct {
 	columnar.DictionaryEncoder
-	page, trial mark // where the open page and the present trial began
-	draws       int  // runs of one value in the chunk, which say more about the next value than rows do
+	page, trial mark                // where the open page and the present trial began
+	dictionary  columnar.Dictionary // see values
+	draws       int                 // runs of one value in the chunk, which say more about the next value than rows do
 }
 
 // A mark is a place in the open page, and the dictionary's length at that time.
@@ -42,12 +43,22 @@ func (x *indexer) startPage() {
 	x.page, x.trial = x.mark(), x.mark()
 }
 
-// add is Add, and counts the draws.
+// add is Add, and counts the draws in a sample.
 func (x *indexer) add(values, scratch *columnar.Column) (ok bool) {
-	before := len(x.Indexes)
+	const sampled = 256
+	before := x.mark()
 	ok = x.Add(values, scratch)
-	x.draws += runs(x.Indexes[before:])
+	if added := x.Indexes[before.indexes:]; len(added) > 0 {
+		sample := added[:min(len(added), sampled)]
+		x.draws += max(1+(runs(sample)-1)*(len(added)-1)/max(len(sample)-1, 1), x.Len()-before.entries)
+	}
 	return ok
+}
+
+// values returns the last n of the open page, as a vector that is valid until the next call.
+func (x *indexer) values(n int) columnar.Column {
+	x.dictionary.Entries = *x.Entries()
+	return columnar.Column{Leaf: x.Entries().Leaf, Dictionary: &x.dictionary, Indexes: x.Indexes[len(x.Indexes)-n:]}
 }
 
 // width returns the bits in an index.

@@ -5,6 +5,8 @@ package parquet
 // The column's indexer finds the repeats all the same, and starts anew with each page.
 
 import (
+	"cmp"
+
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet/internal/zpage"
 )
@@ -52,15 +54,15 @@ func (c *columnWriter) repeatsPay() bool {
 // compressRepeats compresses the open page into the scratch, and returns its size. It fails if the page or a value is too large for that.
 func (c *columnWriter) compressRepeats(levels []byte) (size int, ok bool) {
 	const lengthBytes = 4
-	x, longest := &c.indexer, 0
+	x := &c.indexer
 	entries := x.Entries()
-	if size = len(levels) + len(x.Indexes)*c.leaf.Width; c.leaf.Width == 0 {
-		for _, index := range x.Indexes {
-			n := lengthBytes + entries.Offsets[index+1] - entries.Offsets[index]
-			size, longest = size+n, max(longest, n)
+	size = len(levels) + len(x.Indexes)*cmp.Or(c.leaf.Width, lengthBytes) + c.valueBytes
+	for i := 1; i < len(entries.Offsets); i++ {
+		if lengthBytes+entries.Offsets[i]-entries.Offsets[i-1] > zpage.LongestValue {
+			return 0, false
 		}
 	}
-	if size > zpage.LargestPage || longest > zpage.LongestValue {
+	if size > zpage.LargestPage {
 		return 0, false
 	}
 	c.bounds.add(entries)

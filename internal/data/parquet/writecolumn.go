@@ -61,6 +61,7 @@ type columnWriter struct {
 
 	// The open page.
 	rows, slots, size int
+	valueBytes        int    // of strings
 	rep, def          []byte // def is empty while there are no nulls
 	plain             []byte
 }
@@ -107,9 +108,10 @@ func (c *columnWriter) isFull() bool {
 	return size >= maxDictionaryBytes || size >= maxUselessBytes && 2*int64(c.indexer.Len()) > values
 }
 
-func (c *columnWriter) write(src *columnar.Column, from, to int) {
+// write returns about the rows' size in a flat batch.
+func (c *columnWriter) write(src *columnar.Column, from, to int) (size int) {
 	for from < to {
-		end, size := fit(src.RangeSize, from, min(to, from+trialValues), max(c.pageBytes-c.size, c.pageBytes/8))
+		end, _ := fit(src.SizeBound, from, min(to, from+trialValues), max(c.pageBytes-c.size, c.pageBytes/8))
 		first, last := src.SlotRange(from, end)
 		values := src.Present(first, last, &c.scratch.present)
 		if c.indexing && !c.indexer.add(&values, &c.scratch.flat) {
@@ -119,13 +121,17 @@ func (c *columnWriter) write(src *columnar.Column, from, to int) {
 			}
 			c.dropDictionary()
 		}
-		if !c.indexing {
-			c.addPlain(&values)
+		if c.indexing { // Our own entries are fewer than a vector's, or else have just been used.
+			values = c.indexer.values(values.Slots())
+		} else {
+			values = c.addPlain(&values)
 		}
 		c.addLevels(src, first, last)
+		valueBytes := values.VariableBytes()
 		c.totals.nulls += int64(last - first - values.Slots())
-		c.totals.valueBytes += int64(values.VariableBytes())
-		c.rows, c.size, from = c.rows+end-from, c.size+size, end
+		c.totals.valueBytes, c.valueBytes = c.totals.valueBytes+int64(valueBytes), c.valueBytes+valueBytes
+		added := src.FixedSize(from, end) + valueBytes
+		c.rows, c.size, size, from = c.rows+end-from, c.size+added, size+added, end
 		if c.indexing && len(c.indexer.Indexes)-c.indexer.trial.indexes >= trialValues {
 			c.endTrial()
 		}
@@ -133,6 +139,7 @@ func (c *columnWriter) write(src *columnar.Column, from, to int) {
 			c.endPage(true)
 		}
 	}
+	return size
 }
 
 func (c *columnWriter) pageIsFull() bool {
@@ -202,13 +209,15 @@ func (c *columnWriter) addLevels(src *columnar.Column, first, end int) {
 	c.slots += end - first
 }
 
-func (c *columnWriter) addPlain(values *columnar.Column) {
+// addPlain returns the values as a flat column.
+func (c *columnWriter) addPlain(values *columnar.Column) columnar.Column {
 	if c.plain == nil && !c.indexer.Limits.Dense {
 		c.plain = mem.Get(c.pageBytes + c.pageBytes/4)[:0]
 	}
 	values, _, _ = values.Flat(0, values.Slots(), &c.scratch.flat)
 	c.bounds.add(values)
 	c.plain = appendPlain(c.plain, values)
+	return *values
 }
 
 func appendPlain(dst []byte, values *columnar.Column) []byte {
@@ -245,10 +254,7 @@ func (c *columnWriter) dropDictionary() {
 }
 
 // spellOut adds the values that the open page has indexed as plain ones.
-func (c *columnWriter) spellOut() {
-	x := &c.indexer
-	c.addPlain(&columnar.Column{Leaf: c.leaf, Dictionary: &columnar.Dictionary{Entries: *x.Entries()}, Indexes: x.Indexes})
-}
+func (c *columnWriter) spellOut() { c.addPlain(new(c.indexer.values(len(c.indexer.Indexes)))) }
 
 // endPage ends the open page. If more are to follow, a dictionary may stay for their sake.
 func (c *columnWriter) endPage(more bool) {
@@ -295,7 +301,7 @@ func (c *columnWriter) writePage() {
 	c.pages = append(c.pages, page)
 	c.locations = append(c.locations, format.PageLocation{Offset: at, CompressedPageSize: int32(len(page)), FirstRowIndex: int64(c.rowsInPages)})
 	c.totals.slots, c.rowsInPages = c.totals.slots+int64(c.slots), c.rowsInPages+c.rows
-	c.rows, c.slots, c.size = 0, 0, 0
+	c.rows, c.slots, c.size, c.valueBytes = 0, 0, 0, 0
 	c.rep, c.def, c.plain = c.rep[:0], c.def[:0], c.plain[:0]
 	if c.indexing && c.repeats == yes {
 		c.indexer.startChunk(c.leaf)

@@ -80,7 +80,7 @@ const largestCell = 2<<30 - 2*maxDictionaryBytes
 // ErrLargeCell says that a row cannot be written, with any amount of memory.
 var ErrLargeCell = fmt.Errorf("has a value of over %d MiB, which is too large for a Parquet page", largestCell>>20)
 
-// RowGroupWriter.Write measures so many rows at a time, since measuring a dictionary vector reads every index.
+// RowGroupWriter.Write gives each column so many rows at a time, and then sees whether the row group is full.
 const strideRows = 8 * trialValues
 
 // Writer writes a Parquet file. Its own Write uses one RowGroupWriter.
@@ -166,7 +166,7 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 			c.everRepeats = undecided
 		case leaf.Kind != columnar.String:
 		case mayMatch && w.repeated[leaf.Path[0]]:
-			c.everRepeats = yes
+			c.everRepeats, c.indexer.Private = yes, true
 		default: // The row group ends once such a dictionary has taken its room.
 			c.mustIndex, c.indexer.Limits.Soft = true, true
 		}
@@ -266,18 +266,18 @@ func (gw *RowGroupWriter) Write(b *columnar.Batch) error {
 			return fmt.Errorf("column %q has %d rows in a batch of %d", gw.columns[i].leaf.Name(), n, rows)
 		}
 	}
-	var to, size int
+	var to, bound int
 	for from := 0; from < rows; from = to {
-		to, size = fit(b.RangeSize, from, min(rows, from+strideRows, from+maxGroupRows-gw.rows), limit/8)
+		to, bound = fit(b.SizeBound, from, min(rows, from+strideRows, from+maxGroupRows-gw.rows), limit/8)
 		held, full := 0, false
 		for i := range gw.columns {
-			if size > largestCell && b.Columns[i].RangeSize(from, to) > largestCell {
+			if bound > largestCell && b.Columns[i].RangeSize(from, to) > largestCell {
 				return fmt.Errorf("column %q %w", gw.columns[i].leaf.Name(), ErrLargeCell)
 			}
-			gw.columns[i].write(&b.Columns[i], from, to)
+			gw.size += gw.columns[i].write(&b.Columns[i], from, to)
 			held, full = held+gw.columns[i].held(), full || gw.columns[i].isFull()
 		}
-		gw.rows, gw.size = gw.rows+to-from, gw.size+size
+		gw.rows += to - from
 		if full || held >= limit || gw.rows == maxGroupRows || gw.size >= maxGroupExpansion*limit {
 			if err := gw.Flush(); err != nil {
 				return err

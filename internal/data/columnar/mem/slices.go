@@ -16,6 +16,11 @@ func View[T any](b []byte) []T {
 	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), len(b)/int(unsafe.Sizeof(v)))
 }
 
+// Bytes is the reverse of View.
+func Bytes[T any](s []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(s))), len(s)*int(unsafe.Sizeof(s[0])))
+}
+
 // Grow makes room for n more. A small slice doubles: growing by a quarter, as
 // append does, touches five times its final size in fresh memory.
 func Grow[T any](s []T, n int) []T {
