@@ -5,6 +5,7 @@ package parquet
 
 import (
 	"iter"
+	"math"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -16,8 +17,8 @@ import (
 const (
 	// A smaller page goes to the library, since it would not pay for tables of its own.
 	leastDirectPage = 4 << 10
-	// So many pages follow the result of a trial.
-	pagesForEachTrial = 32
+	// At least so many pages follow the result of a trial, and at most so many if they shrink as much as its page did.
+	leastForEachTrial, mostForEachTrial, trialDrift = 32, 512, 0.1
 	// The search is used if it leaves less than this part of a page, or of a sample of entries. What it finds in a
 	// sample must also outweigh the far repeats that it would miss.
 	searchPays, searchPaysInSample = 0.97, 0.93
@@ -34,45 +35,71 @@ type compressor struct {
 }
 
 type trials struct {
-	left     int // pages until the next
+	age      int     // in pages, or 0 before the first
+	ratio    float64 // of the last one's page
+	usual    int     // size of the latest pages
 	searches bool
 }
 
-// begin starts a frame in the scratch.
-func (z *compressor) begin(s *pageScratch, levels []byte, size int) *zpage.Frame {
+// areDue takes the sizes of the latest page. A short one, as at the end of a chunk, would favour the search.
+func (t *trials) areDue(size, packed int) bool {
+	t.usual = max(size, t.usual-t.usual/8)
+	hasDrifted := math.Abs(float64(packed)/float64(size)-t.ratio) > trialDrift*t.ratio
+	return 4*size >= 3*t.usual && (t.age == 0 || t.age >= mostForEachTrial || t.age >= leastForEachTrial && hasDrifted)
+}
+
+// begin starts a frame in the memory of dst.
+func (z *compressor) begin(dst, levels []byte, size int) *zpage.Frame {
 	if z.column == nil { // A wide table has thousands of columns, whose pages are all too small to come here.
 		z.column = new(zpage.Column)
 	}
-	return zpage.Begin(s.packed[:0], z.column, levels, size)
+	return zpage.Begin(dst[:0], z.column, levels, size)
 }
 
-// compressData compresses a page into the scratch. Its body begins with so many bytes of levels.
-func (z *compressor) compressData(s *pageScratch, leaf *columnar.Leaf, body []byte, levels int, encoding format.Encoding) {
-	t, isPlain := &z.coded, encoding == format.Plain && leaf.Physical != format.Boolean
+// compressData compresses a page into the scratch. Its levels are in the scratch's body.
+func (z *compressor) compressData(s *pageScratch, leaf *columnar.Leaf, values []byte, encoding format.Encoding) {
+	t, isPlain, levels := &z.coded, encoding == format.Plain && leaf.Physical != format.Boolean, s.body
 	if isPlain {
 		t = &z.plain
 	}
-	if z.codec != format.Zstd || len(body) < leastDirectPage || len(body) > zpage.LargestPage {
-		s.packed = codec.Compress(z.codec, s.packed[:0], body)
-		return
-	}
-	if t.left--; t.searches && t.left >= 0 {
-		s.packed = codec.Compress(z.codec, s.packed[:0], body)
-		return
-	}
-	f := z.begin(s, body[:levels], len(body))
-	if isPlain {
-		f.Plain(body[levels:], leaf.Width)
-	} else {
-		f.Bytes(body[levels:])
-	}
-	if s.packed = f.End(); t.left < 0 {
-		s.searched = codec.Compress(z.codec, s.searched[:0], body)
-		t.left, t.searches = pagesForEachTrial-1, float64(len(s.searched)) < searchPays*float64(len(s.packed))
-		if len(s.searched) < len(s.packed) {
-			s.packed, s.searched = s.searched, s.packed
+	size := len(levels) + len(values)
+	search := func(dst *[]byte) {
+		whole := values
+		if len(levels) > 0 {
+			s.body = append(levels, values...) //nolint:gocritic // levels is the start of it
+			whole = s.body
 		}
+		*dst = codec.Compress(z.codec, (*dst)[:0], whole)
 	}
+	match := func(dst *[]byte) {
+		f := z.begin(*dst, levels, size)
+		if isPlain {
+			f.Plain(values, leaf.Width)
+		} else {
+			f.Bytes(values)
+		}
+		*dst = f.End()
+	}
+	if z.codec != format.Zstd || size < leastDirectPage || size > zpage.LargestPage {
+		search(&s.packed)
+		return
+	}
+	usual, other := match, search
+	if t.searches {
+		usual, other = search, match
+	}
+	if usual(&s.packed); t.areDue(size, len(s.packed)) {
+		other(&s.other)
+		searched, matched := len(s.other), len(s.packed)
+		if t.searches {
+			searched, matched = matched, searched
+		}
+		if len(s.other) < len(s.packed) {
+			s.packed, s.other = s.other, s.packed
+		}
+		t.age, t.ratio, t.searches = 0, float64(len(s.packed))/float64(size), float64(searched) < searchPays*float64(matched)
+	}
+	t.age++
 }
 
 // compressEntries compresses some entries into the scratch. pieces has their size bytes in the plain encoding.
@@ -81,7 +108,7 @@ func (z *compressor) compressEntries(s *pageScratch, entries *columnar.Column, s
 		s.packed = codec.CompressPieces(z.codec, s.packed[:0], size, pieces)
 		return
 	}
-	f := z.begin(s, nil, size)
+	f := z.begin(s.packed, nil, size)
 	for piece := range pieces {
 		f.Plain(piece, entries.Leaf.Width)
 	}

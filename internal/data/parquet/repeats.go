@@ -16,6 +16,8 @@ const (
 	matchBits = 5
 	// A match reaches only within its page, so such a page may be so many times as large as others.
 	repeatPages = 28
+	// So many chunks follow one finding of whether their entries need a search.
+	chunksForEachVerdict = 8
 )
 
 // A verdict is the answer to a question that is asked once for each chunk.
@@ -66,7 +68,7 @@ func (c *columnWriter) compressRepeats(levels []byte) (size int, ok bool) {
 		return 0, false
 	}
 	c.bounds.add(entries)
-	f := c.begin(c.scratch, levels, size)
+	f := c.begin(c.scratch.packed, levels, size)
 	f.Repeats(x.Indexes, entries)
 	c.scratch.packed = f.End()
 	return size, true

@@ -45,6 +45,8 @@ type columnWriter struct {
 	resting   int // chunks that will not try a dictionary
 	// everRepeats is the verdict on repeats that each chunk starts with.
 	everRepeats verdict
+	searches    verdict // NeedsSearch for the entries of one of the last few chunks
+	chunks      int
 
 	// The open chunk.
 	pages       [][]byte // in buffers from mem.Get; the dictionary's is put first at the end
@@ -54,7 +56,6 @@ type columnWriter struct {
 	indexed     bool    // a finished page refers to the dictionary
 	deltas      bool    // a finished page is delta-coded
 	repeats     verdict // its pages are plain, with a match for each repeat: see repeats.go
-	searches    verdict // NeedsSearch for its entries
 	bounds      bounds
 	totals      chunkTotals
 	rowsInPages int
@@ -70,8 +71,8 @@ type chunkTotals struct{ slots, nulls, valueBytes, compressed, expanded int64 }
 
 // pageScratch is shared by a RowGroupWriter's columns.
 type pageScratch struct {
-	present, flat                  columnar.Column
-	body, packed, searched, header []byte
+	present, flat                      columnar.Column
+	body, coded, packed, other, header []byte
 }
 
 func (c *columnWriter) startChunk() {
@@ -80,7 +81,9 @@ func (c *columnWriter) startChunk() {
 	}
 	c.pages, c.locations, c.totals, c.rowsInPages, c.bounds = nil, nil, chunkTotals{}, 0, bounds{}
 	c.indexing, c.indexed, c.deltas = c.mustIndex || c.mayIndex && c.resting == 0, false, false
-	c.repeats, c.searches = c.everRepeats, undecided
+	if c.repeats, c.chunks = c.everRepeats, c.chunks+1; c.chunks%chunksForEachVerdict == 0 {
+		c.searches = undecided
+	}
 	c.indexer.startChunk(c.leaf)
 }
 
@@ -267,28 +270,25 @@ func (c *columnWriter) endPage(more bool) {
 	c.writePage()
 }
 
-// appendValues encodes the open page's values.
-func (c *columnWriter) appendValues(body []byte) ([]byte, format.Encoding) {
+// encodeValues returns the open page's values, which may be in the scratch.
+func (c *columnWriter) encodeValues() ([]byte, format.Encoding) {
 	// Deltas must save this much to be worth decoding.
 	const worthwhile = 0.96
-	switch width := c.leaf.Width; {
+	switch s, width := c.scratch, c.leaf.Width; {
 	case c.indexing && c.repeats != yes:
-		c.indexed = true
-		return rle.Append(append(body, byte(c.indexer.width())), c.indexer.Indexes, c.indexer.width()), format.RLEDictionary
+		c.indexed, s.coded = true, rle.Append(append(s.coded[:0], byte(c.indexer.width())), c.indexer.Indexes, c.indexer.width())
+		return s.coded, format.RLEDictionary
 	case c.leaf.Physical == format.Boolean:
-		packed := mem.Extend(&body, (len(c.plain)+7)/8)
-		clear(packed)
-		for i, v := range c.plain {
-			packed[i/8] |= v & 1 << (i % 8)
-		}
-		return body, format.Plain
+		s.coded = rle.AppendBits(s.coded[:0], c.plain)
+		return s.coded, format.Plain
 	case c.mayUseDeltas() && len(c.plain) > 0 && c.deltaBytes(c.plain[:min(len(c.plain), deltaSample*width)]) < worthwhile*float64(width):
-		if coded, safe := c.appendDeltas(body, c.plain); safe {
+		var safe bool
+		if s.coded, safe = c.appendDeltas(s.coded[:0], c.plain); safe {
 			c.deltas = true
-			return coded, format.DeltaBinaryPacked
+			return s.coded, format.DeltaBinaryPacked
 		}
 	}
-	return append(body, c.plain...), format.Plain
+	return c.plain, format.Plain
 }
 
 func (c *columnWriter) writePage() {
@@ -321,9 +321,9 @@ func (c *columnWriter) compressPage() (size int, encoding format.Encoding) {
 		}
 		c.spellOut()
 	}
-	s.body, encoding = c.appendValues(s.body)
-	c.compressData(s, c.leaf, s.body, levels, encoding)
-	return len(s.body), encoding
+	values, encoding := c.encodeValues()
+	c.compressData(s, c.leaf, values, encoding)
+	return levels + len(values), encoding
 }
 
 // appendLevels encodes the open page's levels. Those after the last of levels equal limit.

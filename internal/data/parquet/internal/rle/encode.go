@@ -46,15 +46,8 @@ func appendLevels(dst, levels []byte, width int) []byte {
 		for n < min(len(levels), longestPacked) && !startsLevelRun(levels[n:]) {
 			n += 8
 		}
-		dst = append(mem.Grow(dst, 1+n/8*width+8), byte(n/8<<1|1))
-		for ; n > 0 && len(levels) >= 8; n, levels = n-8, levels[8:] {
-			dst = appendWord(dst, binary.LittleEndian.Uint64(levels), width)
-		}
-		if n > 0 {
-			var last [8]byte
-			copy(last[:], levels)
-			return appendWord(dst, binary.LittleEndian.Uint64(last[:]), width)
-		}
+		taken := min(n, len(levels))
+		dst, levels = appendBytes(append(dst, byte(n/8<<1|1)), levels[:taken], width), levels[taken:]
 	}
 	return dst
 }
@@ -67,13 +60,36 @@ func startsLevelRun(v []byte) bool {
 	return (w[0]^run)|(w[1]^run)|(w[2]^run)|(w[3]^run) == 0
 }
 
-// appendWord packs the eight bytes of a word, by joining neighbours three times.
-func appendWord(dst []byte, w uint64, width int) []byte {
+// AppendBits is the reverse of UnpackBits. It takes the lowest bit of each byte.
+func AppendBits(dst, src []byte) []byte { return appendBytes(dst, src, 1) }
+
+// appendBytes packs values in groups of eight, and fills the last with zeros.
+func appendBytes(dst, values []byte, width int) []byte {
+	at, size := len(dst), (len(values)+7)/8*width
+	dst = mem.Grow(dst, size+8)[:at+size+8]
+	var last [8]byte
+	copy(last[:], values[len(values)&^7:])
+	for _, words := range [][]uint64{mem.View[uint64](values), mem.View[uint64](last[:min(len(values)%8*8, 8)])} {
+		if width == 1 {
+			for i, w := range words {
+				dst[at+i] = byte(w & eachByte * 0x0102040810204080 >> 56)
+			}
+		} else {
+			for i, w := range words {
+				binary.LittleEndian.PutUint64(dst[at+i*width:], packWord(w, width))
+			}
+		}
+		at += len(words) * width
+	}
+	return dst[:at]
+}
+
+// packWord packs the eight bytes of a word, by joining neighbours three times.
+func packWord(w uint64, width int) uint64 {
 	gap := uint(8-width) & 7
 	w = w&0x00ff00ff00ff00ff | w&0xff00ff00ff00ff00>>gap
 	w = w&0x0000ffff0000ffff | w&0xffff0000ffff0000>>(2*gap)
-	w = w&0x00000000ffffffff | w&0xffffffff00000000>>(4*gap)
-	return binary.LittleEndian.AppendUint64(dst, w)[:len(dst)+width]
+	return w&0x00000000ffffffff | w&0xffffffff00000000>>(4*gap)
 }
 
 func appendIndexes(dst []byte, values []int32, width int) []byte {
@@ -106,7 +122,7 @@ func appendPacked(dst []byte, values []int32, width int) []byte {
 	}
 	for words := mem.View[uint64](mem.Bytes(values)); len(words) >= 4; words = words[4:] {
 		low, high := words[0]|words[1]<<16, words[2]|words[3]<<16 // The bytes of each are 0, 2, 1 and 3, two apart.
-		dst = appendWord(dst, uint64(uint32(low|low>>24))|(high|high>>24)<<32, width)
+		dst = binary.LittleEndian.AppendUint64(dst, packWord(uint64(uint32(low|low>>24))|(high|high>>24)<<32, width))[:len(dst)+width]
 	}
 	return dst
 }

@@ -78,13 +78,20 @@ func (c *literalCoder) assignCodes(library *huff0.Scratch) {
 		c.table = new(huffmanTable)
 	}
 	var ofLength, next [longestCode + 1]uint32
-	var eightTimes [256]uint32
-	for b := range c.table {
-		if c.table[b].code, c.table[b].bits = 0, noCode; c.seen[b] {
-			eightTimes[b] = 8
-			c.table[b].bits = uint32(library.EstimateSize(&eightTimes))
-			eightTimes[b] = 0
-			ofLength[c.table[b].bits]++
+	// The size of bytes that come 8, 128, 2048... times has their lengths as its hexadecimal digits.
+	const digits = 6
+	for first := 0; first < len(c.table); first += digits {
+		var counts [256]uint32
+		some := c.table[first:min(first+digits, len(c.table))]
+		for i := range some {
+			counts[first+i] = uint32(8*mem.Bit(c.seen[first+i])) << (4 * i)
+		}
+		lengths := uint32(library.EstimateSize(&counts))
+		for i := range some {
+			if some[i].code, some[i].bits = 0, noCode; c.seen[first+i] {
+				some[i].bits = lengths >> (4 * i) & 15
+				ofLength[some[i].bits]++
+			}
 		}
 	}
 	for n, code := longestCode, uint32(0); n > 0; n-- {
