@@ -6,6 +6,7 @@
 //
 //	frame.go      a frame and its blocks
 //	values.go     which matches the values of a page give
+//	repeats.go    the same for values that a dictionary has numbered
 //	literals.go   Huffman codes for the bytes that no match covers
 //	sequences.go  the matches, in the format's codes
 //	fse.go        the tables for those codes
@@ -88,7 +89,7 @@ func (f *Frame) Bytes(b []byte) { f.unmatched(b, &f.column.values) }
 func (f *Frame) unmatched(b []byte, c *literalCoder) {
 	f.place += uint32(len(b))
 	for part := range slices.Chunk(b, blockBytes) {
-		f.block(part, nil, c)
+		f.block(part, noSequences, c)
 	}
 }
 
@@ -115,20 +116,24 @@ func (f *Frame) addItems(items []item, literals []byte) {
 			n, pending = n+hasMatch, pending&uint32(hasMatch-1)+it.size-it.match
 			taken, size, matched = taken+1, size+it.size, matched+it.match
 		}
-		f.block(literals[:size-matched], sequences[:n], &f.column.values)
+		f.section = f.sequences.append(f.section[:0], sequences[:n])
+		f.block(literals[:size-matched], f.section, &f.column.values)
 		f.place, items, literals = f.place+size, items[taken:], literals[size-matched:]
 	}
 }
 
-func (f *Frame) block(literals []byte, sequences []sequence, c *literalCoder) {
+var noSequences = []byte{0}
+
+// block takes the literals as they are, and the section of sequences.
+func (f *Frame) block(literals, sequences []byte, c *literalCoder) {
 	const headerBytes, rawBlock, compressedBlock = 3, 0, 2
 	start, kind := len(f.out), compressedBlock
 	out, isCoded := c.appendCoded(append(f.out, 0, 0, 0), literals, &f.huffman)
 	switch {
 	case isCoded:
-		out = f.sequences.append(out, sequences)
-	case len(sequences) > 0:
-		out = f.sequences.append(appendRawLiterals(out, literals), sequences)
+		out = append(out, sequences...)
+	case len(sequences) > len(noSequences):
+		out = append(appendRawLiterals(out, literals), sequences...)
 	default:
 		out, kind = append(mem.Grow(out, len(literals)), literals...), rawBlock
 	}

@@ -169,7 +169,6 @@ TEXT ·matchAVX2(SB), NOSPLIT, $0-120
 	MOVQ  texts_base+56(FP), R9
 	MOVQ  texts_len+64(FP), R10
 	MOVQ  items_base+80(FP), R11
-	MOVQ  $0x9e3779b97f4a7c15, R12
 	VPXOR Y2, Y2, Y2                // lastHead
 	XORL  R14, R14                  // lastPlace
 	TESTQ R10, R10
@@ -180,15 +179,7 @@ loop:
 	MOVL    text_start(R9), SI
 	ADDQ    plain_base+32(FP), SI
 	MOVL    (SI), DX
-	MOVL    $8, CX
-	CMPL    DX, CX
-	CMOVLCS DX, CX
-	SHLL    $3, CX
-	BZHIQ   CX, const_lengthBytes(SI), AX
-	IMUL3Q  $0x1e3779b1, DX, BX
-	ADDQ    BX, AX
-	IMULQ   R12, AX
-	SHRQ    $(64-const_slotBits), AX
+	MOVL    text_slot(R9), AX
 	ADDL    $const_lengthBytes, DX
 
 	// R13 = place, BX = was, CX = same

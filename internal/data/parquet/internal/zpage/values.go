@@ -20,13 +20,13 @@ const (
 
 // scratch is the memory that a Frame uses again.
 type scratch struct {
-	items           []item
-	found           []sequence
-	texts           []text
-	literals, plain []byte
-	fresh           []int32
-	places          []uint32
-	entries         columnar.Column
+	items                    []item
+	found                    []sequence
+	texts                    []text
+	literals, plain, section []byte
+	places, before           []uint32
+	entries                  columnar.Column
+	patterns                 [2]pattern
 }
 
 // Plain adds values in Parquet's plain encoding. Each has width bytes, or is a string if that is 0.
@@ -78,7 +78,7 @@ func (f *Frame) strings(plain []byte) {
 			if size > LongestValue {
 				break
 			}
-			texts[n], start = text{start, f.place + start, uint32(n)}, start+size
+			texts[n], start = text{start, f.place + start, uint32(n), slotOf(plain[start+lengthBytes:cap(plain)], size-lengthBytes)}, start+size
 		}
 		if n > 0 {
 			items := mem.Resize(&f.items, n)
@@ -91,58 +91,17 @@ func (f *Frame) strings(plain []byte) {
 	}
 }
 
-// Repeats adds the entries of a dictionary that some indexes name, in the plain encoding. An entry is spelled out the first time,
-// and is a match from then on. So unlike in a page of indexes, a value that comes only once pays for no index.
-// An entry has at least 4 bytes in that encoding, and at most LongestValue.
-func (f *Frame) Repeats(indexes []int32, entries *columnar.Column) {
-	places := mem.Resize(&f.places, entries.Slots()) // where each was last, which is never 0
-	clear(places)
-	for some := range slices.Chunk(indexes, valuesAtOnce) {
-		items := mem.Resize(&f.items, len(some))
-		if entries.Leaf.Width > 0 {
-			f.addItems(items, f.repeatFixed(some, entries, items))
-		} else {
-			f.addItems(items, f.repeatStrings(some, entries, items))
-		}
-	}
-}
-
-// repeatFixed fills in an item for each index, and returns the literals.
-func (f *Frame) repeatFixed(indexes []int32, entries *columnar.Column, items []item) []byte {
-	fresh, n, places := mem.Resize(&f.fresh, len(indexes)), 0, f.places
-	place, width := f.place, uint32(entries.Leaf.Width)
-	for i, index := range indexes {
-		was := places[index]
-		repeats := mem.Bit(was != 0)
-		items[i], fresh[n], places[index] = item{width & -uint32(repeats), place - was, width}, index, place
-		n, place = n+1-repeats, place+width
-	}
-	f.entries.Reset(entries.Leaf)
-	f.entries.GatherValues(entries, fresh[:n])
-	return f.entries.Data
-}
-
-// repeatStrings is repeatFixed for strings. A new one may still begin like an earlier one.
-func (f *Frame) repeatStrings(indexes []int32, entries *columnar.Column, items []item) []byte {
-	texts, n, places, offsets := mem.Resize(&f.texts, len(indexes)), 0, f.places, entries.Offsets
-	place, start := f.place, uint32(0)
-	for i, index := range indexes {
-		was, size := places[index], uint32(lengthBytes+offsets[index+1]-offsets[index])
-		isNew := mem.Bit(was == 0)
-		items[i], texts[n], places[index] = item{size, place - was, size}, text{start, place, uint32(i)}, place
-		n, place, start = n+isNew, place+size, start+size&-uint32(isNew)
-	}
-	plain, data := mem.Resize(&f.plain, int(start)+slack), entries.Data[:cap(entries.Data)]
-	for _, t := range texts[:n] {
-		from, to := offsets[indexes[t.item]], offsets[indexes[t.item]+1]
-		binary.LittleEndian.PutUint32(plain[t.start:], uint32(to-from))
-		mem.CopyValue(plain[t.start+lengthBytes:], data[from:], to-from)
-	}
-	return f.matchTexts(plain[:start], texts[:n], items)
-}
-
 // A text is a plain string that begins at start in some bytes and at place in its page. item is the number of its item.
-type text struct{ start, place, item uint32 }
+type text struct{ start, place, item, slot uint32 }
+
+// slotOf returns a string's slot in a matcher. value has 8 bytes at least. If the kernel computed
+// that, it would not know early enough which of its stores a load must wait for, and take twice as long.
+func slotOf(value []byte, length uint32) uint32 {
+	beginning := binary.LittleEndian.Uint64(value) & beginnings[min(length, 8)]
+	return uint32((beginning + uint64(length)*0x1e3779b1) * 0x9e3779b97f4a7c15 >> (64 - slotBits))
+}
+
+var beginnings = [9]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
 
 // matchTexts fills in the items of some texts, and returns their literals. plain has slack.
 func (f *Frame) matchTexts(plain []byte, texts []text, items []item) []byte {
@@ -171,8 +130,7 @@ func matchInGo(m *matcher, literals, plain []byte, texts []text, items []item, f
 	for _, t := range texts {
 		head := [headBytes]byte(plain[t.start:])
 		length := binary.LittleEndian.Uint32(head[:])
-		beginning := binary.LittleEndian.Uint64(head[lengthBytes:]) & (1<<(8*min(length, 8)) - 1)
-		slot := (beginning + uint64(length)*0x1e3779b1) * 0x9e3779b97f4a7c15 >> (64 - slotBits)
+		slot := t.slot
 		// A match includes the length, so it ends within the earlier string too.
 		size, was := lengthBytes+length, m.places[slot]
 		same := min(sameBytes(&head, &m.heads[slot]), size) & -uint32(mem.Bit(was >= first))
