@@ -39,3 +39,27 @@ func TestLevelsAreReadInStepsOfAnyLength(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesOfAnyWidthComeBack(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for try := range 2000 {
+		width, run, want, levels := 1+try%32, 1<<r.IntN(8), make([]int32, r.IntN(1200)), []byte(nil)
+		for i, v := 0, int32(0); i < len(want); i++ {
+			if r.IntN(run) == 0 {
+				v = int32(r.Uint32() >> (32 - width))
+			}
+			want[i], levels = v, append(levels, byte(v))
+		}
+		all := [][]byte{Append([]byte{7}, want, width)}
+		if width <= 8 {
+			all = append(all, Append([]byte{7}, levels, width))
+		}
+		for _, coded := range all {
+			var d Decoder
+			d.Reset(coded[1:], width)
+			if got := make([]int32, len(want)); Read(&d, got) != nil || !slices.Equal(got, want) || d.HasMore() {
+				t.Fatalf("%d values of %d bits, in runs of %d", len(want), width, run)
+			}
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -196,4 +197,22 @@ func TestKnownMatchesMakeAPageSmall(t *testing.T) {
 			t.Errorf("%s take %.2f bytes each, and should take %v", name, got, c.bytesAValue)
 		}
 	}
+}
+
+func TestColumnsShareTheirMatchesOnlyIfIndexesAndWidthAreEqual(t *testing.T) {
+	r, indexes := rand.New(rand.NewPCG(1, 1)), make([]int32, 20_000)
+	for i := range indexes {
+		indexes[i] = r.Int32N(9000)
+	}
+	var pages []page
+	for range 60 {
+		own, entries := slices.Clone(indexes), &columnar.Column{Leaf: &columnar.Leaf{Width: 4 << r.IntN(2)}}
+		own[len(own)-1], entries.Data = own[r.IntN(2)], alphabet(r)(9000*entries.Leaf.Width)
+		p := page{levels: make([]byte, r.IntN(9)), add: func(f *Frame) { f.Repeats(own, entries) }}
+		for _, index := range own {
+			p.plain = append(p.plain, entries.Bytes(int(index))...)
+		}
+		pages = append(pages, p)
+	}
+	checkWithLibrary(t, pages)
 }
