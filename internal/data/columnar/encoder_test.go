@@ -26,7 +26,7 @@ func TestAnEncoderGivesEachValueItsEntryAndHasNoOthers(t *testing.T) {
 				d.Entries.AppendBytes(binary.LittleEndian.AppendUint64(nil, uint64(r.Int64N(domain))))
 			}
 			for disorderFrom := r.Int32N(12_000); next < 9000; {
-				values := columnar.Column{Leaf: leaf, Dictionary: d}
+				values := columnar.Column{Leaf: leaf, Offsets: []int{0}, Dictionary: d}
 				for range r.IntN(2000) {
 					entry := r.Int32N(next + 1)
 					if r.IntN(2) == 0 && next > disorderFrom {
