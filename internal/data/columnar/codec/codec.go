@@ -118,7 +118,8 @@ func expand(c format.CompressionCodec, dst, src []byte, size int) ([]byte, error
 		if n, err := s2.DecodedLen(src); err != nil || n != size || size > snappyRatio*len(src) {
 			return nil, errSize
 		}
-		return s2.Decode(slices.Grow(dst, size)[:size], src)
+		dst = slices.Grow(dst, size)[:size]
+		return dst, expandSnappy(dst, src)
 	case format.Lz4Raw, format.Lz4:
 		if size > lz4Ratio*len(src) {
 			return nil, errSize

@@ -8,7 +8,6 @@ import (
 
 	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -78,7 +77,7 @@ func (s *snappyBlocks) Read(p []byte) (int, error) {
 			return 0, err
 		}
 		s.packed = append(binary.AppendUvarint(s.packed[:0], uint64(size)), packed...)
-		if s.buffer, err = s2.Decode(s.buffer, s.packed); err != nil {
+		if s.buffer, err = expand(format.Snappy, s.buffer[:0], s.packed, size); err != nil {
 			return 0, err
 		}
 		s.rest = s.buffer
@@ -128,22 +127,3 @@ func (s *snappyBlocks) next() (packed []byte, size int, err error) {
 	_, err = s.in.Discard(at)
 	return in[:at], size, err
 }
-
-// snappyElements has the bytes that an element takes, and those that it stands for, by its tag.
-var snappyElements = func() (all [256]struct{ packed, size uint8 }) {
-	const literal, shortCopy, longestInTag = 0, 1, 60
-	for tag := range all {
-		e, n := &all[tag], uint8(tag>>2)+1
-		switch kind := uint8(tag & 3); {
-		case kind == literal && n > longestInTag:
-			e.packed = 1 + n - longestInTag
-		case kind == literal:
-			e.packed, e.size = 1+n, n
-		case kind == shortCopy:
-			e.packed, e.size = 2, 4+uint8(tag>>2&7)
-		default:
-			e.packed, e.size = 2*kind-1, n
-		}
-	}
-	return all
-}()
