@@ -18,7 +18,7 @@ func expandSnappy(dst, src []byte) error {
 }
 
 // The kernel moves 64 bytes whatever an element's size, so it stops this far from the end of either buffer.
-const snappyMargin = 80
+const snappyMargin = 80 //nolint:unused // The assembly reads it.
 
 // snappyPatterns has, for each short offset, where among its bytes each of a copy's comes from.
 var snappyPatterns = func() (all [16][64]byte) { //nolint:unused // The assembly reads it.
