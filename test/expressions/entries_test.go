@@ -20,13 +20,13 @@ var calls = map[expr.Op]string{
 	"and": "$b AND $b", "or": "$b OR $b", "not": "NOT $b", "is null": "$x IS NULL",
 	"=": "$x = $x", "<>": "$x <> $x", "<": "$x < $x", "<=": "$x <= $x", ">": "$x > $x", ">=": "$x >= $x",
 	"in": "$x IN ($x, $x);$i NOT IN (1, 2);$s IN ('a', NULL)", "between": "$x BETWEEN $x AND $x",
-	"coalesce": "@($x, $x);@($x, $x, $x)", "nullif": "@($x, $x)", "least": "@($x, $x, $x)", "greatest": "@($x, $x, $x)", "[]": "$l[$k]",
+	"coalesce": "@($x, $x);@($x, $x, $x)", "nullif": "@($x, $x)", "least": "@($x, $x, $x)", "greatest": "@($x, $x, $x)", "[]": "$l[$k];list_extract($l, $k);array_extract($l, 1);list_element($l, 1);struct_extract({a: $k}, 'a')",
 
 	"+": "+$n;$n + $n;$t + $k;$t + INTERVAL 13 MONTH;INTERVAL 25 HOUR + $t", "-": "-$n;$n - $n;$t - $t;$t - $k;$t - INTERVAL 13 MONTH",
 	"*": "$n * $n", "/": "$n / $n", "//": "$n // $n;$n // 2", "%": "mod($n, 3);$n % $n;$n % 2",
 	"abs": "@($n)", "round": "@($n);@($n, $k);@($n, 1);@($n, -1)",
 
-	"||": "$s || $s || $s;$x || 'a'", "like": "$s LIKE $s;$s LIKE '%b%'", "starts_with": "@($s, $s)", "length": "@($s);@($l)", "lower": "@($s)", "upper": "@($s)",
+	"||": "$s || $s || $s;$x || 'a'", "like": "$s LIKE $s;$s LIKE '%b%'", "starts_with": "@($s, $s)", "length": "array_length($l);@($s);@($l)", "lower": "@($s)", "upper": "@($s)",
 	"substring": "@($s, $k);@($s, $k, $k);@($s, 2, 3)", "replace": "@($s, $s, $s)", "split_part": "@($s, $s, $k)",
 
 	"is distinct from": "$x IS DISTINCT FROM $x;$x IS NOT DISTINCT FROM NULL;$s IS DISTINCT FROM $k;$b IS TRUE;$n IS NOT FALSE", "if": "@($b, $x, $x)",
@@ -37,7 +37,7 @@ var calls = map[expr.Op]string{
 	"isnan": "@($n)", "isinf": "@($n);@($t)", "isfinite": "@($n);@($t)", "gcd": "@($i, $i)", "lcm": "@($i, $i)",
 	"&": "$i & $i", "|": "$i | $i;$k | 2 + 4 & 3", "xor": "@($i, $i)", "~": "~$i", "<<": "$i << $i;$i << 7", ">>": "$i >> $i;$i::HUGEINT >> 64",
 
-	"concat": "@($x, $x);@($s, 1, NULL)", "concat_ws": "@($s, $s, $s);@('-', $k, $b, $s)", "ends_with": "@($s, $s)", "contains": "@($s, $s)", "strlen": "@($s)",
+	"concat": "@($x, $x);@($s, 1, NULL)", "concat_ws": "@($s, $s, $s);@('-', $k, $b, $s)", "ends_with": "@($s, $s)", "contains": "@($s, $s);$k IN $l", "strlen": "@($s)",
 	"strpos": `"@"($s, $s);position($s IN $s)`, "left": "@($s, $k);@($s, $i)", "right": "@($s, $k);@($s, $i)",
 	"trim": "@($s);@($s, $s);trim(BOTH 'a' FROM $s);trim($s FROM $s)", "ltrim": "@($s);@($s, $s);trim(LEADING 'a' FROM $s)", "rtrim": "@($s);@($s, $s);trim(TRAILING FROM $s)",
 	"lpad": "@($s, $k, $s)", "rpad": "@($s, $k, $s)", "repeat": "@($s, $k)", "reverse": "@($s)", "translate": "@($s, $s, $s);@($s, 'abaé', 'éx')",
@@ -63,6 +63,20 @@ var calls = map[expr.Op]string{
 	"list_contains": "@($l, $k);@([$x, $x], $x);@($l, ['a']);@($l, 1.5)", "list_position": "@($l, $k);@([$x, $x], $x)",
 	"list_sort": "@($l);@([$s, $s, $s]);@([$i, $i, $i])", "list_reverse_sort": "@($l);@([$t, $t, $t])", "list_distinct": "list_sort(@($l));list_sort(@([$s, $s, $s]))",
 	"list_count": "@($l)", "list_sum": "@($l);@([$i, $i, $i])", "list_avg": "@($l);@([$k, $k, $k])", "list_min": "@($l);@([$s, $s, $s])", "list_max": "@($l);@([$t, $t, $t])",
+
+	"list_median": "@($l);@([$k, $k, $k])", "list_bool_and": "@([$b, $b])", "list_bool_or": "@([$b, $b])",
+	"list_aggregate": "@($l, 'sum');@([$s, $s, $s], 'string_agg', '|');@([$x, $x], 'first');@($l, 'last');@([$k, $k, $k], 'quantile_cont', 0.3);@($l, 'list')",
+	"list_transform": "@($l, lambda x: x);@([$x, $x], lambda x, i: {x: x, i: i});@([$k, $k], lambda x: x + $k);@($l, lambda x, i: $l[i]);" +
+		"@(range($k % 5), lambda x: @(range(x), lambda y: x * y + $k));@([1, 2], lambda x: x * 2);[x || $s FOR x IN [$s, 'a'] IF x <> 'a'];[i FOR x, i IN $l IF x IS NULL]",
+	"list_filter": "@($l, lambda x: x IS NOT NULL);@([$x, $x], lambda x: x = $x);@($l, lambda x, i: i % 2);@([$k, 0], lambda x: x <> 0 AND 7 // x > 1)",
+	"list_slice":  "@($l, $k, $k);$l[$k:];$l[:$k];$s[$k:$k];$l[2:-1];$s[$k:]", "text[position]": "$s[$k]",
+	"flatten": "@([$l, $l, NULL])", "list_reverse": "@($l)", "range": "@($k % 50);@($k % 50, 7, $k)", "generate_series": "@($k % 50);@($k % 50, 7, $k)",
+	"list_concat": "@($l, $l);@($l, NULL, $l);@([$k], [2.5])", "list || list": "$l || $l", "list_append": "@([$x], $x);@($l, $k)", "list_prepend": "@($x, [$x]);@($k, $l)",
+	"list_first": "@($l)", "list_last": "@($l)", "list_unique": "@($l)", "list_intersect": "list_sort(@($l, $l));list_sort(@([$s, $s], [$s, 'a']))",
+	"list_has_any": "@($l, $l);@([$k, NULL], [$k, 1])", "list_has_all": "@($l, $l);@([$k, $k], [$k, NULL])",
+	"struct_pack": "@(a := $x, \"b c\" := 1);{'a': $s, b: [$k]};@(c3).c3", "map": "@([$s, 'a'], [$k, 1]);@($l, $l);MAP {1: $x}",
+	"map_entries": "@(MAP {1: $x})", "map_keys": "@(MAP {1: $k, 2: $k})", "map_values": "@(MAP {1: $x, 2: $x})", "cardinality": "@(MAP {1: $k})",
+	"map_contains": "@(MAP {1: $k}, $k);contains(MAP {'a': 1}, $s)", "map_extract_value": "@(MAP {1: $x, 2: $x}, $k);MAP {'a': $k}[$s];(MAP {'a': $k}).a",
 
 	"count": "@($x);count(*)", "sum": "@($n);@($b)", "avg": "@($n)", "min": "@($x)", "max": "@($x)", "count_if": "@($b)", "bool_and": "@($b)", "bool_or": "@($b)",
 	"var_samp": "@($m);@(c15)", "var_pop": "@($m);@(c15)", "stddev_samp": "@($m)", "stddev_pop": "@($m)", "covar_samp": "@($m, hash % 10);@(id, $m)", "covar_pop": "@($m, hash % 10);@(id, $m)", "corr": "@($m, hash % 10);@(id, $m)", "regr_slope": "@($m, hash % 10);@(id, $m)",

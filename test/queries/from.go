@@ -52,6 +52,12 @@ func (g *Generator) joins(depth int) from {
 		}
 		f = g.join(f, right)
 	}
+	if lists := ofClass(f.qualified(), list); len(lists) > 0 && g.oneIn(4) {
+		t := table{g.newName("t"), []column{{"element", integer}, {"place", integer}}}
+		elements := "unnest(" + pick(g, lists...).text + ") WITH ORDINALITY " + t.name + "(element, place)"
+		f.text += pick(g, " CROSS JOIN "+elements, " LEFT JOIN "+elements+" ON true", " LEFT JOIN "+elements+" ON "+t.name+".element > 0")
+		f.tables, f.star, f.withOn = append(f.tables, t), slices.Concat(f.star, t.columns), ""
+	}
 	return f
 }
 

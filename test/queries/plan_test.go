@@ -103,6 +103,13 @@ func (r *raiser) raise(n *flow.Node) sql.Node {
 			in = &sql.Limit{Input: in, Rows: *n.Sort.Limit - n.Offset, Offset: n.Offset}
 		}
 		return in
+	case n.Map.Unnest != nil:
+		u := n.Map.Unnest
+		rows := &sql.Unnest{Input: in, Lists: on(columns, u.Lists...), Outer: u.Outer, Position: r.newColumns([]expr.Type{{Kind: expr.BigInt}})[0]}
+		for _, list := range u.Lists {
+			rows.Out = append(rows.Out, r.newColumns(list.Type.Children)...)
+		}
+		return &sql.Project{Input: rows, Values: append(chosen(columns, u.Kept), on(rows.Columns()[len(columns):], u.Values...)...), Out: out}
 	case n.Map.Filter != nil:
 		return &sql.Filter{Input: in, Condition: on(columns, n.Map.Filter)[0]}
 	case n.Map.Project != nil:

@@ -202,13 +202,17 @@ func (g *Generator) where(f from, rows []value, depth int) []string {
 	return conditions
 }
 
-// subquery draws one that is a value of a class. It uses the outer query only in an equality, if at all.
+// subquery draws one that is a value of a class. It uses the outer query only in an equality, if at all, unless it reads a list of that.
 func (g *Generator) subquery(c class, outer from, rows []value, depth int) string {
 	f := g.from(depth - 1)
 	own := f.qualified()
 	conditions := g.where(f, own, depth-1)
 	if !g.oneIn(3) {
 		conditions = append(conditions, g.equality(own, outer.qualified()))
+	}
+	if lists := ofClass(outer.qualified(), list); len(lists) > 0 && g.oneIn(2) {
+		f.text, own = "unnest("+pick(g, lists...).text+") AS own(item)", []value{{text: "item", class: integer}}
+		conditions = []string{g.condition(slices.Concat(own, own, ofClass(outer.qualified(), integer)))}
 	}
 	tail := " FROM " + f.text
 	if conditions != nil {

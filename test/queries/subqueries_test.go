@@ -11,18 +11,20 @@ import (
 
 // agreesOnEach compares each line with DuckDB: its tree, its plan, and its output on one worker and on several.
 func agreesOnEach(t *testing.T, lines string) {
-	withTables(t, small, func(j judge) {
-		for text := range strings.Lines(lines) {
-			if !strings.Contains(text, "ORDER BY") {
-				j.expect(t, same, text)
-			}
+	withTables(t, small, func(j judge) { j.agreesOnEach(t, lines) })
+}
+
+func (j judge) agreesOnEach(t *testing.T, lines string) {
+	for text := range strings.Lines(lines) {
+		if !strings.Contains(text, "ORDER BY") {
+			j.expect(t, same, text)
 		}
-		if !t.Failed() {
-			j.answersEach(t, locksteptest.Options{Ranks: 1}, lines)
-			j.answersEach(t, locksteptest.Options{Ranks: 3}, lines)
-			j.answersEach(t, locksteptest.Options{Ranks: 2, Exchange: lockstep.ExchangeStore}, lines)
-		}
-	})
+	}
+	if !t.Failed() {
+		j.answersEach(t, locksteptest.Options{Ranks: 1}, lines)
+		j.answersEach(t, locksteptest.Options{Ranks: 3}, lines)
+		j.answersEach(t, locksteptest.Options{Ranks: 2, Exchange: lockstep.ExchangeStore}, lines)
+	}
 }
 
 func TestAJoinNeedsNoEquality(t *testing.T) {

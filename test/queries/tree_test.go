@@ -46,6 +46,18 @@ func sqlOf(node sql.Node) string {
 		}
 		// There may be neither groups nor calls, and SQL needs a column.
 		return "FROM (SELECT " + commas(append(values, "count(*)")) + from(n.Input) + " GROUP BY " + commas(groups) + ") _(" + commas(append(valuesOf(n.Out), "unused")) + ")"
+	case *sql.Unnest:
+		values, lists := []string{"*"}, valuesOf(n.Lists)
+		if n.Outer {
+			values = append(values, fmt.Sprintf("unnest(if(len(%s) > 0, %[1]s, [NULL]))", lists[0]))
+		}
+		for _, list := range lists[len(values)-1:] {
+			values = append(values, "unnest("+list+")")
+		}
+		if n.Position != nil {
+			values = append(values, "unnest(range(1, len("+lists[0]+") + 1))")
+		}
+		return as("SELECT " + commas(values) + from(n.Input))
 	case *sql.Distinct:
 		return "SELECT DISTINCT *" + from(n.Input)
 	case *sql.Sort:
@@ -83,6 +95,8 @@ func clausesOf(node sql.Node, values ...*expr.Expr) (all []string) {
 			}
 		}
 		all = clausesOf(n.Input, unguarded...)
+	case *sql.Unnest:
+		all = clausesOf(n.Input, n.Lists...)
 	case *sql.Distinct:
 		all = clausesOf(n.Input)
 	case *sql.Sort:
@@ -106,7 +120,7 @@ func operandsOf(values []*expr.Expr) (all []string) {
 	for _, e := range values {
 		switch all = append(all, valueOf(e)); e.Op {
 		case expr.OpTrueIfFails:
-		case expr.OpCase, expr.OpAnd, expr.OpOr, expr.OpIn, "coalesce":
+		case expr.OpCase, expr.OpAnd, expr.OpOr, expr.OpIn, "coalesce", expr.OpTransform, expr.OpFilter:
 			all = append(all, operandsOf(e.Args[:1])...)
 		default:
 			all = append(all, operandsOf(e.Args)...)
@@ -196,6 +210,21 @@ func valueOf(e *expr.Expr) string {
 		return "(" + args[0] + " / " + args[1] + ")"
 	case expr.OpAtMostOne:
 		return "CASE WHEN " + args[0] + " > 1 THEN error('More than one row') WHEN " + args[0] + " <= 1 THEN true END"
+	case expr.OpLambda:
+		return fmt.Sprintf("lambda x%d, i%[1]d: %s", e.Index, args[0])
+	case expr.OpParameter:
+		return fmt.Sprint("x", e.Index)
+	case expr.OpPosition:
+		return fmt.Sprint("i", e.Index)
+	case expr.OpPack:
+		for i, name := range e.Type.Names {
+			args[i] = duck.Quote(name) + ": " + args[i]
+		}
+		return "{" + commas(args) + "}"
+	case expr.OpOfElements:
+		return ofElements(e, args[0])
+	case "list_distinct": // DuckDB's has no order.
+		return "list_sort(list_distinct(" + args[0] + "))"
 	case "key":
 		return args[0]
 	case expr.OpIsNull:
@@ -213,6 +242,23 @@ func valueOf(e *expr.Expr) string {
 		return "(" + op + "(" + commas(args) + "))"
 	}
 	return cast(strings.Join(args, " "+op+" "))
+}
+
+// ofElements spells an aggregate of a list without a subquery, which a lambda cannot have.
+func ofElements(e *expr.Expr, list string) string {
+	a := e.AggregateOfElements()
+	if a.Order != nil {
+		var keys []string
+		for _, k := range a.Order {
+			keys = append(keys, valueOf(k.Value), duck.Quote(map[bool]string{false: "ASC", true: "DESC"}[k.Descending]+map[bool]string{false: " NULLS LAST", true: " NULLS FIRST"}[k.NullsFirst]))
+		}
+		keyed := strings.ReplaceAll(fmt.Sprintf("{k: create_sort_key(%s), v: %s}", commas(keys), valueOf(a.Args[0])), "c0", "e")
+		list = "[e.v FOR e IN list_sort([" + keyed + " FOR e IN " + list + "])]"
+	}
+	if list += ", " + duck.Quote(string(a.Op)); a.Parameter != nil && a.Op != "median" {
+		list += ", " + valueOf(a.Parameter)
+	}
+	return "list_aggregate(" + list + ")"
 }
 
 // checkTree returns an error if a node reads a column that its inputs lack, which in SQL might be found further out.
@@ -257,6 +303,8 @@ func checkTree(node sql.Node) (err error) {
 		for _, k := range n.Keys {
 			reads([]*expr.Expr{k.Value}, n.Input)
 		}
+	case *sql.Unnest:
+		only(n.Input, n.Lists...)
 	case *sql.Distinct:
 		only(n.Input)
 	case *sql.Limit:

@@ -31,6 +31,7 @@ var templates = map[class][]string{
 		"CAST($n AS integer)", "$i::BIGINT", "$b::int", "$i::int2",
 		"TRY_CAST($s AS INT)", "strpos($s, $s)", "position('r' IN $s)", "($i & 6)", "($i | $i + 1)", "sign($n)", "year($d)", "date_diff('month', $d, $d)", "levenshtein($s, $s)",
 		"len(string_split($s, 'r'))", "list_max([$i, $i])",
+		"list_sum(list_transform($l, lambda e, p: e * p + $i))", "len([e FOR e IN $l IF e < $i])", "({a: $x, b: $i}).b", "($l || [$i])[2:][-1]",
 	},
 	number: {
 		"($n + $n)", "($n * $n)", "($i - $n)", "($n / $i)", "($i / 4)", "(- $n * $i)", "abs($n)", "round($n)", "round($n, 1)",
@@ -49,6 +50,7 @@ var templates = map[class][]string{
 		"($x IN ($x, $x))", "($i NOT IN (1, 2, $i))", "($i IN (1, NULL))", "($x BETWEEN $x AND $x)", "($i NOT BETWEEN 1 AND $i + 2 OR $b)", "($b = $i IN (1, 2))",
 		"($s LIKE 'chr_')", "($s NOT LIKE '%' || $s)", "starts_with($s, $s)",
 		"($x IS DISTINCT FROM $x)", "($x IS NOT DISTINCT FROM $x)", "($b IS NOT TRUE)", "($s ILIKE 'CHR%')", "($s ~ '[0-9]+')", "contains($s, $s)", "isnan($n)", "list_contains([$x, $x], $x)",
+		"list_has_any($l, [$i, 1])",
 	},
 	date:      {"($d + 30)", "$t::DATE", "last_day($d)"},
 	timestamp: {"($d + INTERVAL 1 MONTH)", "($d - interval '90' day)", "($t + INTERVAL '1 year')", "($t - INTERVAL 36 HOURS)", "(INTERVAL 2 week + $d)", "$d::timestamp", "date_trunc('week', $t)"},

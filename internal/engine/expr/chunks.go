@@ -107,8 +107,22 @@ func (c *chunker) reserve(bytes int, holders ...*vector) {
 	case c.bytes > chunkBytes && c.rows > 1:
 		panic(tooManyRows{})
 	case c.bytes > c.room && c.room > 0:
-		fail("the strings that an expression computes for one row take over %d KiB, and there is room for %d: give the workers more memory", c.bytes>>10, c.room>>10)
+		fail("the strings and lists that an expression computes for one row take over %d KiB, and there is room for %d: give the workers more memory", c.bytes>>10, c.room>>10)
 	}
+}
+
+// reserveFor is reserve for the elements of lists. Unlike strings, it bounds those of a constant too.
+func (c *chunker) reserveFor(bytes int) {
+	if c.reserve(bytes); bytes > unplannedBytes && (c == nil || c.room == 0) {
+		fail("an expression computes a list of %d MiB, and the limit for a constant is %d", bytes>>20, unplannedBytes>>20)
+	}
+}
+
+func (c *chunker) rowsAtOnce() int {
+	if c == nil {
+		return chunkRows
+	}
+	return c.mostRows
 }
 
 // reserving returns an operation that first reserves the strings that it will make.

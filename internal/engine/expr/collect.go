@@ -17,7 +17,7 @@ func collectingAggregates() []aggregate {
 			Entry:  Entry{Name: "list", Aliases: []Op{"array_agg"}, Usage: "list(x [ORDER BY ...])", About: "With its NULLs", Meaning: Collects},
 			values: 1, sorts: true, states: "list", size: AllRowsState,
 			bind: func(a *Aggregate) error {
-				a.Type = listOf(a.Args[0].Type)
+				a.Type = ListOf(a.Args[0].Type)
 				return nil
 			},
 			start: func(a *Aggregate) (accumulator, Type) {

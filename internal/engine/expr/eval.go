@@ -3,7 +3,6 @@ package expr
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"lockstep/internal/data/columnar"
@@ -109,10 +108,6 @@ func (e *Expr) Check() error {
 	return nil
 }
 
-func (e *Expr) isConstant() bool {
-	return e.Op != OpColumn && !slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !arg.isConstant() })
-}
-
 // onlyInput returns the one column or member that e reads, or nil.
 func (e *Expr) onlyInput() (input *Expr) {
 	several := false
@@ -155,6 +150,8 @@ type compiler struct {
 	given *vector
 	// These say that a node above is computed only once, or once for each entry of a dictionary.
 	folding, caching bool
+	// elements is set in the body of a lambda.
+	elements *spread
 }
 
 func newCompiler(input *columnar.Schema, trees ...*Expr) (c compiler, err error) {
@@ -184,6 +181,11 @@ func (c compiler) layout(path []int) *layout {
 }
 
 func (c compiler) compile(e *Expr) kernel {
+	if c.elements != nil {
+		if own := c.elements.own(e); own != nil {
+			return own
+		}
+	}
 	if e.Path() != nil {
 		return c.read(e)
 	}

@@ -24,7 +24,7 @@ func (e *Expr) constantFails() bool {
 // mayFail leaves it to the node above a constant to try it, so that each is computed once.
 func (e *Expr) mayFail() (fails, constant bool) {
 	var doubtful []*Expr
-	fails, constant = e.function().fails(e), e.Op != OpColumn
+	fails, constant = e.function().fails(e), e.Op != OpColumn && e.Op != OpLambda && !e.isParameter()
 	for _, arg := range e.Args {
 		argFails, argIsConstant := arg.mayFail()
 		if argFails && argIsConstant {

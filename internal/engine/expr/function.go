@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,6 +38,7 @@ const (
 	Divides        // a duration by a number or by another
 	KeepsUnit      // of its first operand, as abs and avg do
 	Interpolates   // KeepsUnit for numbers and times, and PicksExtreme for the rest
+	Maps           // the elements of a list, by a lambda
 	Collects       // into a list or from one. It refuses any meaning that would be lost
 )
 
@@ -47,6 +49,8 @@ type function struct {
 	// How a call gets its types. With only forms, it takes the cheapest of those. With bind too, that decides.
 	forms []form
 	bind  func(f *function, args []*Expr) (*Expr, error)
+	// overloads names the function that is meant if the first operand is of some kind.
+	overloads map[Kind]Op
 	// digits fills in the types of a form that has decimals: the result, then the operands.
 	digits func(args []*Expr, types []Type) error
 	// rewritten says that bind returns only other operations, so that nothing below is needed.
@@ -123,7 +127,8 @@ func init() {
 	define("Strings", stringFunctions(), characterFunctions())
 	define("Patterns", patternFunctions())
 	define("Dates and times", calendarFunctions(), timeFormatFunctions())
-	define("Lists", listFunctions())
+	define("Lists", listFunctions(), lambdaFunctions(), relistingFunctions())
+	define("Structs and maps", structFunctions(), mapFunctions())
 	defineAggregates("Aggregates", basicAggregates(), momentAggregates(), quantileAggregates(), pickingAggregates(), collectingAggregates())
 }
 
@@ -241,12 +246,20 @@ func (b Builder) Expand(op Op, args ...*Expr) (*Expr, error) {
 	return e, err
 }
 
+// Overload returns the function that a name means for some operands.
+func Overload(op Op, args []*Expr) Op {
+	if f := functions[op]; f != nil && len(args) > 0 {
+		return cmp.Or(f.overloads[args[0].Type.Kind], op)
+	}
+	return op
+}
+
 // Call applies an operator or a function.
 func Call(op Op, args ...*Expr) (e *Expr, err error) {
-	switch f := functions[op]; {
+	switch f := functions[Overload(op, args)]; {
 	case f == nil || f.Meaning == Internal:
 	case f.expand != nil:
-		return Builder{Call, Case, Extract}.Expand(op, args...)
+		return Builder{Call, Case, Extract}.Expand(f.Name, args...)
 	case f.bind != nil:
 		e, err = f.bind(f, args)
 	default:

@@ -24,7 +24,7 @@ func listFunctions() []function {
 			bind: func(f *function, args []*Expr) (*Expr, error) {
 				e, err := f.resolve(args)
 				if e != nil {
-					e.Type = listOf(Type{Kind: Varchar})
+					e.Type = ListOf(Type{Kind: Varchar})
 				}
 				return e, err
 			},
@@ -67,11 +67,20 @@ func listFunctions() []function {
 		sortingList("list_sort", "NULLs come last", 1, false),
 		sortingList("list_reverse_sort", "", -1, false),
 		sortingList("list_distinct", "Without NULLs, and in ascending order", 1, true),
-		ofElements("count"), ofElements("sum"), ofElements("avg"), ofElements("min"), ofElements("max"),
+		{
+			Entry: Entry{
+				Name: "list_aggregate", Aliases: []Op{"list_aggr", "array_aggregate", "aggregate"}, Usage: "list_aggregate(list, 'name'[, parameter])",
+				About: "Any aggregate of one value, of the elements in their order", Meaning: Collects,
+			},
+			bind: taking(2, 3, bindListAggregate), rewritten: true,
+		},
+		ofElements("count"), ofElements("sum"), ofElements("avg"), ofElements("min"), ofElements("max"), ofElements("median"),
+		ofElements("bool_and"), ofElements("bool_or"),
 	}
 }
 
-func listOf(element Type) Type { return Type{Kind: List, Children: []Type{element}} }
+// ListOf returns the type of a list.
+func ListOf(element Type) Type { return Type{Kind: List, Children: []Type{element}} }
 
 func bindListValue(f *function, args []*Expr) (_ *Expr, err error) {
 	var element Type
@@ -81,7 +90,7 @@ func bindListValue(f *function, args []*Expr) (_ *Expr, err error) {
 		}
 		element = args[0].Type
 	}
-	return &Expr{Op: f.Name, Type: listOf(element), Args: args}, nil
+	return &Expr{Op: f.Name, Type: ListOf(element), Args: args}, nil
 }
 
 func (c compiler) listValue(e *Expr) kernel {
@@ -142,7 +151,7 @@ func bindJoinElements(f *function, args []*Expr) (*Expr, error) {
 	if _, ok := args[1].constantText(); !ok {
 		return nil, errors.New("the separator must be a constant string")
 	}
-	texts, err := Cast(args[0], listOf(text))
+	texts, err := Cast(args[0], ListOf(text))
 	return &Expr{Op: f.Name, Type: text, Args: []*Expr{texts, must(Cast(args[1], text))}}, err
 }
 
@@ -178,7 +187,7 @@ func bindSearch(result Kind) func(*function, []*Expr) (*Expr, error) {
 		if err != nil || !both[1].Type.Ordered() {
 			return nil, err
 		}
-		list, err := Cast(args[0], listOf(both[1].Type))
+		list, err := Cast(args[0], ListOf(both[1].Type))
 		return &Expr{Op: f.Name, Type: Type{Kind: result}, Args: []*Expr{list, both[1]}}, err
 	})
 }
@@ -242,43 +251,6 @@ func sortingList(name Op, about string, direction int, distinct bool) function {
 	}
 	return function{
 		Entry: Entry{Name: name, Usage: string(name) + "(list)", About: about, Meaning: Collects},
-		bind:  ofOneList(func(element Type) (Type, bool) { return listOf(element), element.Ordered() }), kernel: kernel, fails: neverFails,
-	}
-}
-
-// ofElements returns the function that applies an aggregate to each list, as to a group.
-func ofElements(op Op) function {
-	call := func(element Type) (*Aggregate, error) { return NewAggregate(op, Column(0, element), nil) }
-	kernel := func(e *Expr) operation {
-		states, _ := aggregates[op].start(must(call(e.Args[0].Type.Children[0])))
-		var places, groups []int32
-		var elements vector
-		return func(out *vector, args []*vector) {
-			places, groups = places[:0], groups[:0]
-			for i := range out.n {
-				for places = appendPlaces(places, args[0], i); len(groups) < len(places); {
-					groups = append(groups, int32(i))
-				}
-			}
-			states.resize(0)
-			states.resize(out.n)
-			for from := 0; from < len(places); from += chunkRows {
-				to := min(from+chunkRows, len(places))
-				states.update(elements.pick(args[0].children[0], places[from:to]), groups[from:to])
-			}
-			states.finish(out, All(out.n))
-			out.addNulls(args[0])
-		}
-	}
-	return function{
-		Entry: Entry{Name: "list_" + op, Usage: "list_" + string(op) + "(list)", Meaning: Collects},
-		bind: ofOneList(func(element Type) (Type, bool) {
-			a, err := call(element)
-			if err != nil {
-				return Type{}, false
-			}
-			return a.Type, true
-		}),
-		kernel: kernel, bytes: sharesBytes, fails: func(*Expr) bool { return op == "sum" || op == "avg" },
+		bind:  ofOneList(func(element Type) (Type, bool) { return ListOf(element), element.Ordered() }), kernel: kernel, fails: neverFails,
 	}
 }

@@ -64,8 +64,12 @@ func logicFunctions() []function {
 		extremeFunction("least", -1),
 		extremeFunction("greatest", 1),
 		{
-			Entry: Entry{Name: OpElement, Usage: "list[position]", About: "The first is 1 and the last -1. `struct['name']` is a member", Meaning: TakesPart},
-			bind:  taking(2, 2, bindElement), nulls: AnyOperand, fails: neverFails,
+			Entry: Entry{
+				Name: OpElement, Aliases: []Op{"list_extract", "array_extract", "list_element", "struct_extract"}, Usage: "list[position]",
+				About: "The first is 1 and the last -1. Also `text[position]`, `struct['name']` and `map[key]`", Meaning: TakesPart,
+			},
+			overloads: map[Kind]Op{Map: "map_extract_value", Varchar: "text[position]"},
+			bind:      taking(2, 2, bindElement), nulls: AnyOperand, fails: neverFails,
 			lazy: func(c compiler, e *Expr) kernel {
 				return element(e.Type, c.patchwork(e.Type), c.compile(e.Args[0]), c.compile(e.Args[1]))
 			},

@@ -56,6 +56,9 @@ func (l *layout) reader(t Type) kernel {
 		v.ints = r.ints
 		for i := l.first; i < l.end; i++ {
 			c, slots := &columns[i], rows
+			if c.Unread {
+				continue
+			}
 			if c.Leaf.MaxRep > 0 {
 				slots = convert(mem.Resize(&r.starts, len(rows)), c.Starts, rows)
 			}

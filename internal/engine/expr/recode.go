@@ -181,6 +181,15 @@ func (e *Expr) Constant() (c Constant, ok bool) {
 	return c, true
 }
 
+// Count returns the value of a constant whole number that is not NULL and fits in 64 bits.
+func (e *Expr) Count() (n int64, ok bool) {
+	v, err := fold(e)
+	if err != nil || !e.Type.Kind.isInteger() || v.isNull(0) || !v.exact(0).isNarrow() {
+		return 0, false
+	}
+	return v.ints[0], true
+}
+
 // HasDates reports whether the type, or a part of it, is a date or a timestamp.
 func (t Type) HasDates() bool {
 	for _, child := range t.Children {

@@ -58,14 +58,7 @@ func (c compiler) tuple(args []*Expr) kernel {
 	case 1:
 		return c.compile(args[0])
 	}
-	members, out := c.compileAll(args), &vector{kind: Struct, children: make([]*vector, len(args))}
-	return func(columns []columnar.Column, rows []int32) *vector {
-		for i, member := range members {
-			out.children[i] = member(columns, rows)
-		}
-		out.n = len(rows)
-		return out
-	}
+	return c.pack(args)
 }
 
 // Grow adds groups without rows, until there are at least so many.

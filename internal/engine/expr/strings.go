@@ -16,7 +16,7 @@ func stringFunctions() []function {
 	return []function{
 		{
 			Entry: Entry{Name: OpConcat, Usage: "a || b", About: "NULL if either is", Meaning: Computes},
-			bind:  taking(2, 2, bindConcat), lazy: compiler.concat, nulls: AnyOperand, fails: neverFails,
+			bind:  taking(2, 2, bindConcat), lazy: compiler.concat, nulls: AnyOperand, fails: neverFails, overloads: map[Kind]Op{List: "list || list"},
 		},
 		{
 			Entry: Entry{Name: "concat", Usage: "concat(a, ...)", About: "Leaves out NULLs", Meaning: Computes},
@@ -37,6 +37,7 @@ func stringFunctions() []function {
 		{
 			Entry: Entry{Name: "contains", Usage: "contains(text, part)", Meaning: MatchesPrefix},
 			forms: formOf(fixed(matching(strings.Contains)), Boolean, Varchar, Varchar), fails: neverFails,
+			overloads: map[Kind]Op{List: "list_contains", Map: "map_contains"},
 		},
 		{
 			Entry: Entry{Name: "strpos", Aliases: []Op{"instr", "position"}, Usage: "strpos(text, part)", About: "From 1, or 0 if it is not there. Also `position(part IN text)`", Meaning: Searches},
@@ -47,7 +48,7 @@ func stringFunctions() []function {
 			forms: formOf(fixed(rangeLengths), BigInt, Varchar), fails: neverFails,
 		},
 		{
-			Entry: Entry{Name: "length", Aliases: []Op{"len", "char_length", "character_length"}, Usage: "length(text)", About: "Its characters, or the elements of a list", Meaning: Computes},
+			Entry: Entry{Name: "length", Aliases: []Op{"len", "char_length", "character_length", "array_length"}, Usage: "length(text)", About: "Its characters, or the elements of a list", Meaning: Computes},
 			forms: append(formOf(fixed(countCharacters), BigInt, Varchar), formOf(fixed(rangeLengths), BigInt, List)...), fails: neverFails,
 		},
 		{

@@ -16,6 +16,10 @@ func structural() []function {
 		{Entry: internal(OpNull), lazy: func(_ compiler, e *Expr) kernel { return repeat(oneNull(e.Type)) }, nulls: NoOperand, fails: neverFails},
 		{Entry: internal(OpConstant), lazy: compiler.constant, nulls: NoOperand, fails: func(e *Expr) bool { return !e.Literal && e.Type.Kind != Varchar }},
 		{Entry: internal(OpMember), lazy: compiler.member, nulls: AnyOperand, fails: neverFails},
+		{Entry: internal(OpLambda), lazy: withinLambda, nulls: NoOperand, fails: neverFails},
+		{Entry: internal(OpParameter), lazy: withinLambda, nulls: NoOperand, fails: neverFails},
+		{Entry: internal(OpPosition), lazy: withinLambda, nulls: NoOperand, fails: neverFails},
+		{Entry: internal(OpOfElements), kernel: aggregating, bytes: sharesBytes, fails: func(e *Expr) bool { return e.AggregateOfElements().mayFail() }},
 		{Entry: internal(OpCase), lazy: compiler.cases, nulls: NoOperand, guards: true, fails: neverFails},
 		{
 			Entry: internal(OpCast), kernel: func(e *Expr) operation { return caster(e.Args[0].Type, e.Type) }, bytes: copiesBytes,
@@ -39,6 +43,8 @@ func structural() []function {
 		},
 	}
 }
+
+func withinLambda(_ compiler, e *Expr) kernel { panic("expr: a " + e.Op + " by itself") }
 
 // read returns the kernel of an expression that has a Path.
 func (c compiler) read(e *Expr) kernel {

@@ -40,8 +40,8 @@ const (
 	Interval // only as a constant that is added or subtracted
 	Struct
 	List
-	Map   // can only be passed on, or tested for NULL
-	Other // likewise
+	Map   // cannot be compared
+	Other // can only be passed on, or tested for NULL
 )
 
 var kindNames = [...]string{
@@ -164,6 +164,8 @@ func (t Type) String() string {
 		return fmt.Sprintf("DECIMAL(%d,%d)", t.Precision, t.Scale)
 	case List:
 		return t.Children[0].String() + "[]"
+	case Map:
+		return fmt.Sprintf("MAP(%v, %v)", t.Children[0].Children[0], t.Children[0].Children[1])
 	case Struct:
 		var members []string
 		for i, member := range t.Children {

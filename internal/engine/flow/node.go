@@ -19,7 +19,7 @@ type Node struct {
 	Inputs []*Node `json:",omitempty"`
 
 	Scan *Scan `json:",omitempty"`
-	// Map is a Project, a Compute or a Filter of one input, whose order it keeps. Its Schema may be left out.
+	// Map is a Project, a Compute, a Filter or an Unnest of one input, whose order it keeps. Its Schema may be left out.
 	Map *plan.Operator `json:",omitempty"`
 	// Join has two inputs, by skew.Side.
 	Join *Join `json:",omitempty"`

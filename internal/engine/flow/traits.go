@@ -57,7 +57,7 @@ func traitsOf(o *plan.Operator) traits {
 	switch {
 	case o.Project != nil, o.Compute != nil:
 		return traits{together: eachRow, keepsOrder: true, keepsRows: true}
-	case o.Filter != nil:
+	case o.Filter != nil, o.Unnest != nil:
 		return traits{together: eachRow, keepsOrder: true}
 	case o.Combine != nil, o.Top != nil, o.Sample != nil, o.Place != nil:
 		return traits{together: eachRow}

@@ -12,8 +12,11 @@ import (
 
 // Call is expr.Call. It goes by the treatment in the function's entry.
 func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
+	op = expr.Overload(op, args)
 	f, _ := expr.Function(op)
 	switch f.Meaning {
+	case expr.Maps:
+		return nil, fmt.Errorf("write %s", f.Usage)
 	case expr.Expands:
 		return expr.Builder{Call: Call, Case: Case, Extract: Extract}.Expand(op, args...)
 	case expr.Ignores:
@@ -46,6 +49,26 @@ func Call(op expr.Op, args ...*expr.Expr) (*expr.Expr, error) {
 		return compute(f, args)
 	}
 	return nil, untreated(op)
+}
+
+// Map calls a function with a list and a lambda, whose body reads an element and its position as columns.
+func Map(op expr.Op, list, body, element, position *expr.Expr) (*expr.Expr, error) {
+	f, _ := expr.Function(op)
+	if f.Meaning != expr.Maps {
+		return nil, fmt.Errorf("%s takes no lambda", op)
+	}
+	results := []*expr.Expr{body}
+	if err := asElements(results); err != nil {
+		return nil, err
+	}
+	e, err := expr.Call(op, list, expr.Lambda(results[0], element, position))
+	switch {
+	case err != nil:
+		return nil, err
+	case f.Name == expr.OpFilter:
+		return As(e, list), nil
+	}
+	return computed(e, results...), nil
 }
 
 func untreated(op expr.Op) error {

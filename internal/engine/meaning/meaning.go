@@ -85,8 +85,16 @@ func isInAnyUnit(e *expr.Expr) bool {
 // Padded returns e as it is where it may also be NULL.
 func Padded(e *expr.Expr) *expr.Expr { return with(e, Of(e).Padded()) }
 
-// Member is expr.Member.
-func Member(e *expr.Expr, name string) (*expr.Expr, error) { return part(expr.Member(e, name)) }
+// As returns e with the meaning of another expression, whose values it has.
+func As(e, other *expr.Expr) *expr.Expr { return with(e, Of(other)) }
+
+// Member is expr.Member. That of a map is the value of a key.
+func Member(e *expr.Expr, name string) (*expr.Expr, error) {
+	if e.Type.Kind == expr.Map {
+		return Call(expr.OpElement, e, expr.String(name))
+	}
+	return part(expr.Member(e, name))
+}
 
 // part gives a member or an element its share of the meaning of the whole.
 func part(e *expr.Expr, err error) (*expr.Expr, error) {

@@ -17,6 +17,7 @@ const (
 	sorting // also a limit
 	uniting
 	listing // constants
+	unnesting
 )
 
 // A scope says which rows of its input a node must see together.
@@ -74,6 +75,10 @@ func init() {
 			together: byItself, lower: (*optimizer).lowerValues,
 			push: func(_ *optimizer, n *node, conditions []condition) *node { return filtered(n, tested(conditions)) },
 			rows: func(_ *optimizer, n *node) float64 { return float64(len(n.branches[0])) },
+		},
+		unnesting: {
+			together: byItself, push: (*optimizer).pushUnnest, lower: (*optimizer).lowerUnnest,
+			rows: func(o *optimizer, n *node) float64 { return n.rows * o.elements(n) },
 		},
 		uniting: {
 			together: func(n *node) (scope, []*expr.Expr) { return allRowsIf(n.shared != 0) },

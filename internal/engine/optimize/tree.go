@@ -32,6 +32,7 @@ type node struct {
 	keys       [2][]*expr.Expr
 	made       []*expr.Expr   // the groups, or a union's columns
 	branches   [][]*expr.Expr // of a union, the values of each input. Of a listing, those of each column
+	unnest     *unnested
 	order      plan.Order
 	offset     int64 // of a sort. Its limit counts these rows too
 	shared     int   // of a union: the place of the limit whose copies share its rows
@@ -142,6 +143,8 @@ func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
 			n.order.Keys = append(n.order.Keys, plan.SortKey{Value: o.translate(k.Value), Descending: k.Descending, NullsFirst: k.NullsFirst})
 		}
 		return n
+	case *sql.Unnest:
+		return o.adoptUnnest(b, ordered)
 	case *sql.Limit:
 		return o.adoptLimit(b)
 	case *sql.UnionAll:
@@ -226,6 +229,9 @@ func (o *optimizer) translate(e *expr.Expr) *expr.Expr {
 		}
 		part := *e
 		part.Args = o.translateAll(e.Args)
+		if e.Op == expr.OpMember && isColumn(part.Args[0]) && o.columns[part.Args[0].Index].maker.op == unnesting {
+			return o.memberOfElement(&part)
+		}
 		if part.Args[0].Op != expr.OpColumn || o.columns[part.Args[0].Index].maker.op != scanning {
 			return &part
 		}

@@ -17,6 +17,7 @@ type Operator struct {
 	Filter *expr.Expr `json:",omitempty"`
 	Lookup *Lookup    `json:",omitempty"`
 
+	Unnest *Unnest `json:",omitempty"`
 	// Combine gives the Groups, a partial state for each of the Calls, and a place (see Set.Scale) that is a hash of
 	// the Groups, or 0 if there are none. It may give a group any number of times.
 	Combine *Aggregate `json:",omitempty"`
@@ -40,7 +41,7 @@ type Operator struct {
 
 // IgnoresBatches reports whether it gives the same rows in the same order, wherever its batches end and whatever room it has.
 func (o *Operator) IgnoresBatches() bool {
-	return o.Project != nil || o.Compute != nil || o.Filter != nil || o.Lookup != nil
+	return o.Project != nil || o.Compute != nil || o.Filter != nil || o.Lookup != nil || o.Unnest != nil
 }
 
 // Expressions returns all that it has. Some may be nil.
@@ -51,6 +52,9 @@ func (o *Operator) Expressions() []*expr.Expr {
 	}
 	if o.Lookup != nil {
 		all = append(all, o.Lookup.Condition)
+	}
+	if o.Unnest != nil {
+		all = append(all, o.Unnest.Lists...)
 	}
 	if a := cmp.Or(o.Combine, o.Merge); a != nil {
 		all = append(all, a.Groups...)
@@ -82,6 +86,16 @@ type Lookup struct {
 	// Pairs says that a row is given with each of its partners, and Alone which rows are given without one.
 	Pairs bool
 	Alone Unpaired `json:",omitzero"`
+}
+
+// Unnest gives each row once for each position that any of its Lists has. It gives the Kept fields, and then the Values.
+type Unnest struct {
+	Lists []*expr.Expr
+	Kept  []int `json:",omitempty"`
+	// Values are columns and their members. Those columns are the element of each list, or NULL if it is too short, and then the position from 1.
+	Values []*expr.Expr `json:",omitempty"`
+	// Outer says that a row without elements is given once, with NULL for all Values.
+	Outer bool `json:",omitempty"`
 }
 
 // An Aggregate groups rows. NULLs are equal in that, and so are NaNs.

@@ -41,6 +41,8 @@ func (st *planned) local(at int, set contents, z *plan.Sizes, memory int64) (loc
 		return c, err
 	case o.Filter != nil:
 		return compute.NewFilter(o.Filter, in)
+	case o.Unnest != nil:
+		return compute.NewUnnest(o.Unnest, in, out, z)
 	case o.Lookup != nil:
 		return set.table.Lookup(o.Lookup, in, out, z.BatchBytes)
 	case o.Combine != nil:

@@ -9,6 +9,7 @@ import (
 
 // addCall returns the value of an aggregate.
 func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
+	checkOfRow(t, "an aggregate")
 	values, keys, filter := t.parts()
 	written := expr.Aggregate{Op: expr.Op(t.text)}
 	for _, value := range values {
@@ -43,7 +44,7 @@ func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
 	} else if a.Sorts() && a.Order == nil && a.StateSize() == expr.AllRowsState {
 		g.unordered = t.at
 	}
-	value := result(b.add(g, Call{a, t.call.distinct}))
+	value := result(b.add(g, Call{Aggregate: a, Distinct: t.call.distinct}))
 	if a.Filter != nil || g.groups == nil || g.sets != nil { // It may be of no rows.
 		value = meaning.Padded(value)
 	}
@@ -85,7 +86,7 @@ func (g *grouping) aligned(input Node) []Call {
 		}
 		if len(ties) > 0 {
 			calls[i].Aggregate = new(*c.Aggregate)
-			calls[i].Order = slices.Concat(c.Order, ties)
+			calls[i].Order, calls[i].ties = slices.Concat(c.Order, ties), len(ties)
 		}
 	}
 	return calls

@@ -13,6 +13,9 @@ type binder struct {
 	padded map[int]bool   // the columns that the joins so far may leave NULL
 	ratios meaning.Ratios
 
+	parameters []*expr.Expr // of the lambdas around the term that is being typed
+	peeking    bool         // see peek
+
 	columns        int // how many have been numbered
 	sources, terms int // so far, for the limits
 }
@@ -29,12 +32,13 @@ type relation struct {
 
 // An environment is what a query sees of those around it.
 type environment struct {
-	with   []withTable
-	parent *environment // has the WITH tables from further out
-	outer  []*scope     // the FROM clauses of the queries in whose expressions it lies, the nearest last
+	with    []withTable
+	parent  *environment // has the WITH tables from further out
+	outer   []*scope     // the FROM clauses of the queries in whose expressions it lies, the nearest last
+	lateral *lateral     // set if it reads only lists
 }
 
-func (e environment) inside(q *query) environment { return environment{q.with, &e, e.outer} }
+func (e environment) inside(q *query) environment { return environment{q.with, &e, e.outer, e.lateral} }
 
 func (b *binder) spend(at, terms int) {
 	b.terms += terms
@@ -76,7 +80,7 @@ func sorted(node Node, q *query, keys []*expr.Expr) Node {
 			checkOrdered(item.value.at, keys[i])
 			key, err := meaning.SortKey(keys[i])
 			check(item.value.at, err)
-			sort.Keys = append(sort.Keys, SortKey{key, item.descending, item.nullsFirst})
+			sort.Keys = append(sort.Keys, SortKey{Value: key, Descending: item.descending, NullsFirst: item.nullsFirst})
 		}
 		node = sort
 	}

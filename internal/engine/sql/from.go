@@ -18,6 +18,8 @@ func (b *binder) source(s *source, env environment) (Node, *scope) {
 	var r relation
 	if s.query != nil {
 		r = b.query(s.query, env)
+	} else if s.list != nil {
+		r = b.elements(s, env)
 	} else if s.rows != nil {
 		r = b.values(s)
 	} else {
@@ -25,6 +27,9 @@ func (b *binder) source(s *source, env environment) (Node, *scope) {
 	}
 	b.spend(s.at, len(r.names))
 	own := b.scopeOf(r.renamed(s.columns))
+	if s.list != nil && s.columns == nil {
+		own.columns[0].also = s.table
+	}
 	return r.node, &scope{tables: []table{{cmp.Or(s.alias, s.table), own}}, columns: own.columns}
 }
 
@@ -52,7 +57,7 @@ func (b *binder) table(s *source, env environment) relation {
 	for e := &env; e != nil; e = e.parent {
 		for i, w := range e.with {
 			if columnar.SameName(w.name.text, s.table) {
-				r := b.query(w.query, environment{e.with[:i], e.parent, e.outer}).renamed(w.columns)
+				r := b.query(w.query, environment{e.with[:i], e.parent, e.outer, nil}).renamed(w.columns)
 				return relation{r.node, distinctNames(r.names)}
 			}
 		}
@@ -72,13 +77,18 @@ func (b *binder) table(s *source, env environment) relation {
 
 func (b *binder) join(s *source, env environment) (Node, *scope) {
 	left, leftScope := b.source(s.left, env)
-	right, rightScope := b.source(s.right, env)
+	beside, around := env, &lateral{scope: leftScope, parent: env.lateral}
+	if s.right.mayBeLateral() {
+		beside.lateral = around
+	}
+	right, rightScope := b.source(s.right, beside)
+	isLateral := around.borrowed != nil || env.lateral != nil
 	both := leftScope.beside(rightScope)
 	b.spend(s.at, len(both.columns))
 	var conditions []*expr.Expr
 	if s.on != nil {
 		on := &stage{env: env}
-		conditions = conjuncts(b.condition(resolver{binder: b, scope: both, stage: on, unseen: env.outer}.resolve(s.on), nil))
+		conditions = conjuncts(b.condition(resolver{binder: b, scope: both, stage: on, unseen: env.outer, lateral: env.lateral}.resolve(s.on), nil))
 		left, right = on.ontoEither(s.at, left, right)
 	}
 	merged := map[*term]bool{}
@@ -92,7 +102,15 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 			both.columns[i], merged[r.value] = b.merge(name.at, s.kind, l, r), true
 		}
 	}
-	join := newJoin(s.kind, left, right, conditions)
+	var join Node
+	switch {
+	case !isLateral:
+		join = newJoin(s.kind, left, right, conditions)
+	case s.kind == Inner:
+		join = filtered(b.joinLateral(s, left, right, around), conditions)
+	default:
+		join = b.joinLateral(s, left, filtered(right, slices.DeleteFunc(conditions, expr.Bool(true).Equal)), around)
+	}
 	for side, padded := range map[Node]bool{left: s.kind == Right || s.kind == Full, right: s.kind == Left || s.kind == Full} {
 		for _, c := range side.Columns() {
 			b.padded[c.Index] = b.padded[c.Index] || padded

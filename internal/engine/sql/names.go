@@ -44,7 +44,17 @@ func (s *speller) join(terms []*term, separator string) {
 }
 
 func (s *speller) term(t *term) {
+	if t.spelling != nil {
+		s.write(t.spelling...)
+		return
+	}
 	switch t.kind {
+	case lambdaTerm:
+		s.write("(lambda ", strings.Join(mapped(t.path, identifier), ", "), ": ", t.args, ")")
+	case namedTerm:
+		s.write(identifier(t.text), " := ", t.args)
+	case unnestTerm:
+		s.write("unnest(", t.args, map[string]string{recursively: `, "recursive" := true`}[t.text], ")")
 	case nameTerm:
 		s.write(identifier(t.path[0]))
 		for _, name := range t.path[1:] {

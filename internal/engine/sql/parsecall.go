@@ -20,6 +20,8 @@ func (p *parser) call() *term {
 		return term{kind: groupingTerm, at: t.at}.over(parenthesized(p, p.expressions)...)
 	case "cast", "try_cast":
 		return parenthesized(p, func() *term { return p.cast(name.key == "try_cast") })
+	case "unnest", "generate_subscripts":
+		return p.unnest(t)
 	case "extract":
 		return parenthesized(p, p.extract)
 	case "substring":
@@ -47,14 +49,16 @@ func (p *parser) arguments() []*term {
 	if p.peek().key == ")" {
 		return nil
 	}
-	return p.expressions()
+	return list(p, p.argument)
 }
 
 func (p *parser) cast(orNull bool) *term {
 	value := p.expression()
 	p.expect("as")
 	t := p.typeName()
-	if orNull {
+	if orNull && t.to.Kind == expr.List {
+		refuse(t.at, "TRY_CAST to a list is not supported: write [TRY_CAST(x AS ...) FOR x IN list]")
+	} else if orNull {
 		t.kind = tryCastTerm
 	}
 	return t.over(value)

@@ -131,7 +131,7 @@ func (p *parser) queryPart() *query {
 	p.expect("select")
 	s.distinct = p.accept("distinct")
 	s.items = list(p, p.selectItem)
-	if s.from = []*source{{at: at, rows: [][]*term{{}}}}; p.accept("from") {
+	if s.from = noFrom(at); p.accept("from") {
 		s.from = list(p, p.joins)
 	}
 	if p.accept("where") {
@@ -223,6 +223,7 @@ func (p *parser) joinKind() JoinKind {
 }
 
 func (p *parser) source() *source {
+	p.skip("lateral") // Any that can be is.
 	s := &source{at: p.peek().at}
 	switch {
 	case p.atValues(0):
@@ -238,9 +239,12 @@ func (p *parser) source() *source {
 		s.query = p.queryAfter(inner.query) // which turns out to be only its first part
 		p.expect(")")
 	default:
-		s.table = p.name("a table's name or a subquery").text
-		if key := p.peek().key; key == "(" || key == "." {
-			refuse(s.at, "functions and schemas are not supported in FROM: expected a table's name or a subquery")
+		name := p.name("a table's name or a subquery")
+		switch s.table = name.text; p.peek().key {
+		case "(":
+			p.tableFunction(s, name)
+		case ".":
+			refuse(s.at, "schemas are not supported in FROM: expected a table's name or a subquery. For a row's list, write unnest(%s.list)", name.text)
 		}
 	}
 	if p.accept("as") || isName(p.peek()) {

@@ -60,7 +60,7 @@ const (
 
 // advice says what to write in place of keywords that DuckDB has.
 var advice = map[string]string{
-	"asof": aboutJoins, "natural": aboutJoins, "positional": aboutJoins, "lateral": aboutJoins,
+	"asof": aboutJoins, "natural": aboutJoins, "positional": aboutJoins,
 	"rename": aboutStars,
 	"over":   "there are no window functions", "window": "there are no window functions", "qualify": "there are no window functions",
 }
@@ -118,7 +118,7 @@ func (p *parser) label() token {
 }
 
 // afterList is what may follow a list. As in DuckDB, a comma before it is ignored.
-var afterList = wordSet(") ; from where group having union intersect except order limit offset")
+var afterList = wordSet(") ] } ; from where group having union intersect except order limit offset")
 
 // list parses one or more items with commas between them.
 func list[T any](p *parser, item func() T) []T {

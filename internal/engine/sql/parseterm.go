@@ -39,7 +39,7 @@ var infixes = map[string]struct {
 	"*": {productLevel, expr.OpMultiply}, "/": {productLevel, expr.OpDivide}, "//": {productLevel, expr.OpQuotient}, "%": {productLevel, expr.OpRemainder},
 }
 
-var otherOperators = wordSet("-> ! @")
+var otherOperators, quantifiers = wordSet("-> ! @"), wordSet("any some all")
 
 func (p *parser) expression() *term {
 	t := p.operators(orLevel)
@@ -80,8 +80,11 @@ func (p *parser) operators(loosest int) *term {
 		case inLevel:
 			left = p.membership(left)
 		default:
-			p.next()
-			left = operator(t.at, infix.op, left, p.operators(last+1))
+			if p.next(); last == comparisonLevel && quantifiers[p.peek().key] && !p.lexer.filter {
+				left = p.quantified(t.at, infix.op, left)
+			} else {
+				left = operator(t.at, infix.op, left, p.operators(last+1))
+			}
 		}
 	}
 }
@@ -107,7 +110,7 @@ func (p *parser) prefixed() *term {
 		if p.skip(".") {
 			value = term{kind: memberTerm, at: at, text: p.label().text}.over(value)
 		} else if p.skip("[") {
-			value = operator(at, expr.OpElement, value, p.expression())
+			value = p.subscript(at, value)
 			p.expect("]")
 		} else {
 			break
@@ -164,6 +167,8 @@ func (p *parser) membership(value *term) (t *term) {
 		t = operator(at, expr.OpBetween, value, low, p.operators(concatLevel))
 	case !p.accept("in"):
 		p.unexpected()
+	case p.peek().key != "(" && !p.lexer.filter:
+		t = function(at, "contains", p.operators(concatLevel), value)
 	default:
 		t = parenthesized(p, func() *term { return p.among(at, value) })
 	}
@@ -225,12 +230,16 @@ func (p *parser) primary() *term {
 	case after.key == "(" && (isName(t) || t.key == "cast" || t.key == "left" || t.key == "right"):
 		return p.call()
 	case p.skip("["):
-		var elements []*term
-		if !p.skip("]") {
-			elements = p.expressions()
-			p.expect("]")
-		}
-		return function(t.at, "list_value", elements...)
+		return p.listLiteral(t.at)
+	case after.key == "[" && p.skip("array ["):
+		all := p.listLiteral(t.at)
+		return all.spelledAs("(ARRAY[", all.args, "])")
+	case after.key == "(" && p.skip("array"):
+		return term{kind: subqueryTerm, text: arraySubquery, at: t.at, query: parenthesized(p, p.query)}.over()
+	case p.skip("{"):
+		return p.structLiteral(t.at)
+	case after.key == "{" && p.skip("map {"):
+		return p.mapLiteral(t.at)
 	case t.key == "case":
 		return p.cases()
 	}
@@ -323,6 +332,9 @@ func (p *parser) typeName() term {
 	}
 	to, err := expr.ParseType(name, parameters...)
 	check(first.at, err)
+	for p.peek().key == "[" && p.peekAt(1).key == "]" && p.skip("[ ]") {
+		to, t.spelled = expr.ListOf(to), t.spelled+"[]"
+	}
 	t.to, t.text = &to, to.String()
 	return t
 }

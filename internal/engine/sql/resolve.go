@@ -19,6 +19,9 @@ type resolver struct {
 	having     *grouping   // set in HAVING, where an alias comes before a column that is not a group
 	stage      *stage      // takes the joins of its subqueries, or is nil if it can have none
 	correlated *correlated // set in the WHERE of a subquery that may use the query around it
+	lateral    *lateral    // set in a query that reads only lists
+	selecting  *block      // takes its unnests, or is nil if it can have none
+	parameters []string    // of the lambdas around it
 	unseen     []*scope    // those of outer queries, only for a better refusal
 }
 
@@ -35,10 +38,10 @@ func (b *binder) resolved(t term, args ...*term) *term {
 	if t.call != nil {
 		key = fmt.Append(key, *t.call)
 	}
-	if t.kind == subqueryTerm { // Each differs from all others.
+	if t.kind == subqueryTerm || t.kind == listedTerm { // Each differs from all others.
 		key = binary.AppendUvarint(key, uint64(len(b.shapes)))
 	}
-	if t.kind == columnTerm {
+	if t.kind == columnTerm || t.kind == outerTerm {
 		key = binary.AppendUvarint(key, uint64(t.value.Index))
 	}
 	for _, arg := range args {
@@ -67,6 +70,16 @@ func (r resolver) resolve(t *term) *term {
 		return r.resolveSubquery(t)
 	case t.kind == aggregateTerm && r.having != nil:
 		r.having, r.list = nil, nil
+	case t.kind == lambdaTerm:
+		r.parameters = slices.Concat(r.parameters, t.path)
+	case t.kind == unnestTerm && (r.selecting == nil || t.args[0].hasUnnest || r.parameters != nil):
+		checkOfRow(t, "this place")
+	case t.kind == unnestTerm:
+		t = new(*t)
+		t.block = r.selecting
+	}
+	if t.kind == aggregateTerm {
+		r.parameters = nil
 	}
 	args := make([]*term, len(t.args))
 	for i, arg := range t.args {
@@ -79,6 +92,9 @@ func (r resolver) resolve(t *term) *term {
 var sessionValues = wordSet("current_catalog current_date current_role current_schema current_time current_timestamp current_user localtime localtimestamp session_user user")
 
 func (r resolver) name(t *term) *term {
+	if value := r.parameter(t); value != nil {
+		return value
+	}
 	name := bareName(t)
 	_, isAlias := r.list.alias(name)
 	if isAlias = isAlias && !sessionValues[name]; isAlias && r.having != nil && !r.isGroup(name) {
@@ -98,6 +114,9 @@ func (r resolver) name(t *term) *term {
 			r.correlated.borrow(value)
 			return value
 		}
+	}
+	if value := r.lateral.find(r, t); value != nil {
+		return value
 	}
 	r.refuseName(t)
 	return nil
@@ -124,11 +143,7 @@ func (r resolver) column(s *scope, t *term) *term {
 	if c == nil {
 		return nil
 	}
-	value := c.value.movedTo(t.at)
-	for _, member := range members {
-		value = r.resolved(term{kind: memberTerm, at: t.at, text: member}, value)
-	}
-	return value
+	return r.members(c.value.movedTo(t.at), members)
 }
 
 func (r resolver) refuseName(t *term) {

@@ -8,9 +8,9 @@ import (
 
 // A scope is the names that a FROM clause, or a part of one, provides.
 type scope struct {
-	tables  []table
-	columns []column // those of *, which also are those that need no table's name
-	places  map[string][]int
+	tables         []table
+	columns        []column         // those of *, which also are those that need no table's name
+	places, others map[string][]int // by name, and by the other name
 }
 
 // A table is a name before a dot, and the columns that can follow it.
@@ -21,6 +21,7 @@ type table struct {
 
 type column struct {
 	name  string
+	also  string // another name, if not empty
 	value *term
 	// merged has the columns that USING has made one. The value is one of them, or else the first that is not NULL.
 	merged []column
@@ -55,9 +56,12 @@ func (s *scope) table(at int, name string) (found *scope) {
 // candidates returns the places of the columns that a name could mean. One of a USING hides all others.
 func (s *scope) candidates(name string) []int {
 	if s.places == nil {
-		s.places = placesOf(s.names())
+		s.places, s.others = placesOf(s.names()), placesOf(mapped(s.columns, func(c column) string { return c.also }))
 	}
 	all := s.places[columnar.LowerName(name)]
+	if all == nil {
+		all = s.others[columnar.LowerName(name)]
+	}
 	if merged := slices.DeleteFunc(slices.Clone(all), func(i int) bool { return s.columns[i].merged == nil }); len(merged) > 0 {
 		return merged
 	}

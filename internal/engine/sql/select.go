@@ -34,6 +34,17 @@ func (l *selectList) use(t *term) *term {
 	return value
 }
 
+// widenNext makes room for several columns in place of the next, which has no alias then.
+func (l *selectList) widenNext(columns int) {
+	for alias, place := range l.aliases {
+		if place == len(l.values) {
+			delete(l.aliases, alias)
+		} else if place > len(l.values) {
+			l.aliases[alias] += columns - 1
+		}
+	}
+}
+
 // A block is a bound SELECT, in pieces, since that of a correlated subquery is put together in another way.
 type block struct {
 	resolver
@@ -45,14 +56,16 @@ type block struct {
 	grouping    *grouping    // or nil
 	filters     []*expr.Expr // HAVING
 	values      []*expr.Expr
+	unnesting   unnesting // of the rows, as against the groups
 }
 
 // block binds a SELECT, whose WHERE may use the columns of outer, unless that is nil.
 func (b *binder) block(q *query, env environment, outer *scope) *block {
 	s := q.single
-	k := &block{resolver: resolver{binder: b, scope: &scope{}, stage: &stage{env: env}, unseen: env.outer}, selection: s}
+	k := &block{resolver: resolver{binder: b, scope: &scope{}, stage: &stage{env: env}, unseen: env.outer, lateral: env.lateral}, selection: s}
+	k.selecting = k
 	var parts []Node
-	for _, source := range s.from {
+	for _, source := range withoutCommas(s.from) {
 		node, names := b.source(source, env)
 		parts, k.scope = append(parts, node), k.scope.beside(names)
 		b.spend(source.at, len(k.scope.columns))
@@ -63,7 +76,9 @@ func (b *binder) block(q *query, env environment, outer *scope) *block {
 	if s.having != nil {
 		r := k.resolver
 		r.having = k.grouping
-		k.filters = b.condition(r.resolve(s.having), k.grouping).Conjuncts()
+		having := r.resolve(s.having)
+		checkOfRow(having, "HAVING")
+		k.filters = b.condition(having, k.grouping).Conjuncts()
 	}
 	for _, t := range k.list.values {
 		value := b.typed(t, k.grouping)
@@ -91,21 +106,20 @@ func (k *block) resolveList() {
 		}
 	}
 	for _, item := range items {
-		name, value, plain := item.alias, item.value, ""
-		switch t := item.value; {
-		case name != "":
-		case t.kind != nameTerm:
-			name = nameOf(t)
-		default:
-			name = t.path[len(t.path)-1]
-		}
+		name, value, plain := item.name(), item.value, ""
 		if !item.isOfStar {
 			value = k.resolve(value)
 		}
 		if value.kind == columnTerm && !value.hasAlias && (item.alias == "" || item.isOfStar) {
 			name, plain = value.text, value.text
 		}
-		l.names, l.plain, l.values = append(l.names, name), append(l.plain, plain), append(l.values, value)
+		columns := k.withoutStructs(column{name: name, value: value})
+		if len(columns) > 1 {
+			l.widenNext(len(columns))
+		}
+		for _, c := range columns {
+			l.names, l.plain, l.values = append(l.names, c.name), append(l.plain, plain), append(l.values, c.value)
+		}
 	}
 }
 
@@ -121,7 +135,8 @@ func (k *block) bindWhere(parts []Node, outer *scope) {
 	var conditions []*expr.Expr
 	guarded := map[int][]*expr.Expr{}
 	for _, t := range terms {
-		if t = r.resolve(t); t.hasSubquery {
+		t = r.resolve(t)
+		if checkOfRow(t, "WHERE"); t.hasSubquery {
 			later = append(later, t)
 			continue
 		}
@@ -133,7 +148,11 @@ func (k *block) bindWhere(parts []Node, outer *scope) {
 			}
 		}
 	}
-	k.input = joinCommas(parts, conditions)
+	if k.input = parts[0]; k.lateral == nil {
+		k.input = joinCommas(parts, conditions)
+	} else { // It has one part, and the conditions may read what it borrows.
+		k.input = filtered(k.input, conditions)
+	}
 	for i, t := range later {
 		if !isFilter(t) || !k.semiJoin(t) {
 			conditions := k.ownConditions(t, nil)
@@ -154,7 +173,7 @@ func (k *block) ownConditions(t *term, own owners) []*expr.Expr {
 		k.input = k.stage.onto(k.input)
 		own = ownersOf(k.input)
 	}
-	outer, rest := partition(all, func(c *expr.Expr) bool { return slices.Contains(own.of(c), -1) })
+	outer, rest := partition(all, func(c *expr.Expr) bool { return k.lateral == nil && slices.Contains(own.of(c), -1) })
 	k.correlation = append(k.correlation, outer...)
 	return rest
 }
@@ -239,11 +258,16 @@ func (k *block) finish(q *query) relation {
 	all := k.project(k.input, k.values)
 	keys := k.sortKeys(q.order, all)
 	all.Input = k.stage.onto(k.input) // Only now are all subqueries and calls known.
-	if g := k.grouping; g != nil && g.sets != nil {
-		all.Input = filtered(g.after.onto(k.overSets(q.at, g, all.Input)), k.filters)
-	} else if g != nil {
-		all.Input = filtered(g.after.onto(g.over(all.Input)), k.filters)
+	last := &k.unnesting
+	if g := k.grouping; g != nil {
+		if all.Input, last = last.onto(all.Input), &g.unnesting; g.sets != nil {
+			all.Input = k.overSets(q.at, g, all.Input)
+		} else {
+			all.Input = g.over(all.Input)
+		}
+		all.Input = filtered(g.after.onto(all.Input), k.filters)
 	}
+	all.Input = last.onto(all.Input)
 	var node Node = all
 	if k.selection.distinct {
 		node = k.distinct(all)
@@ -282,7 +306,7 @@ func (k *block) sortKeys(order []orderItem, all *Project) (keys []*expr.Expr) {
 	}
 	var follows func(*term) bool // from what is selected
 	follows = func(t *term) bool {
-		isLeaf := t.kind == columnTerm || t.kind == aggregateTerm || t.kind == subqueryTerm || t.kind == groupingTerm
+		isLeaf := t.kind == columnTerm || t.kind == aggregateTerm || t.kind == subqueryTerm || t.kind == groupingTerm || t.kind == unnestTerm
 		return selected.columns[t.shape] != nil || !isLeaf && !slices.ContainsFunc(t.args, func(arg *term) bool { return !follows(arg) })
 	}
 	for _, item := range order {

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -11,7 +12,9 @@ func (s *speller) subquery(t *term) {
 	case existsSubquery:
 		s.write("EXISTS(", t.query, ")")
 	case inSubquery:
-		s.write("(", t.args[0], " = ANY(", t.query, "))")
+		s.write("(", t.args[0], " ", cmp.Or(operatorNames[t.comparison()], string(t.comparison())), " ANY(", t.query, "))")
+	case arraySubquery:
+		s.write("ARRAY(", t.query, ")")
 	default:
 		s.write("(", t.query, ")")
 	}
@@ -56,7 +59,7 @@ func (s *speller) selection(q *selection) {
 		}
 	}
 	for i, source := range q.from {
-		if source.rows == nil || len(source.rows[0]) > 0 {
+		if !source.isNone() {
 			s.write(before(i, " FROM ", " , "))
 			s.source(source)
 		}
@@ -91,6 +94,10 @@ func (s *speller) source(from *source) {
 		s.write(")")
 	case from.query != nil:
 		s.write("(", from.query, ")")
+	case from.table == "unnest" && from.list != nil:
+		s.write("unnest(", from.list, ")", map[bool]string{true: " WITH ORDINALITY"}[from.ordinality])
+	case from.list != nil:
+		s.write(from.list, map[bool]string{true: " WITH ORDINALITY"}[from.ordinality])
 	case from.rows != nil:
 		for i, row := range from.rows {
 			s.write(before(i, "(VALUES (", ", ("), row, ")")

@@ -49,7 +49,9 @@ type use struct {
 // subqueryValue returns that of a resolved subqueryTerm, given its arguments. They read the columns of g, unless that is nil.
 func (b *binder) subqueryValue(t *term, args []*expr.Expr, g *grouping) *expr.Expr {
 	u := use{b, t.subquery, t.subquery.host}
-	if g != nil {
+	if b.peeking {
+		u.stage = &stage{}
+	} else if g != nil {
 		u.subquery, u.stage = t.subquery.reading(args[len(args)-len(u.borrowed):]), &g.after
 	}
 	value, known := u.stage.values[t.subquery]
@@ -63,7 +65,7 @@ func (b *binder) subqueryValue(t *term, args []*expr.Expr, g *grouping) *expr.Ex
 	case t.text == existsSubquery:
 		value = u.exists()
 	default:
-		value = u.in(u.membership(args[0]))
+		value = u.in(u.membership(expr.OpEqual, args[0]))
 	}
 	if u.stage.values == nil {
 		u.stage.values = map[*subquery]*expr.Expr{}
@@ -192,7 +194,7 @@ func (u use) ofTotal(kind string, args []*expr.Expr) *expr.Expr {
 	case scalarSubquery:
 		value, otherwise = meaning.Padded(u.selected()), expr.NullValue()
 	case inSubquery:
-		value = u.membership(args[0])
+		value = u.membership(expr.OpEqual, args[0])
 	}
 	if u.total.having != nil {
 		value = choice(u.at, expr.And(u.total.having...), value, otherwise)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
 )
 
 // starOptions parses the EXCLUDE and the REPLACE after a star.
@@ -43,7 +44,11 @@ func (k *block) withoutStar(star selectItem) (items []selectItem) {
 	}
 	if t.text != "" {
 		if s = s.table(t.at, t.text); s == nil {
-			refuse(t.at, "no table is called %q here, and .* is supported only for tables", t.text)
+			whole := k.column(k.scope, &term{at: t.at, path: []string{t.text}})
+			if whole == nil || k.peek(whole).Kind != expr.Struct {
+				refuse(t.at, "no table or struct is called %q here", t.text)
+			}
+			s = &scope{columns: k.membersOf(whole, false)}
 		}
 	}
 	places, dropped := placesOf(s.names()), make([]bool, len(s.columns))

@@ -20,6 +20,9 @@ type subquery struct {
 	onOuter, onBoth []*expr.Expr
 	borrowed        []*term // the columns of the outer query that those read
 
+	// standIns, if it reads only lists, are the columns that it has in place of the borrowed values.
+	standIns []*expr.Expr
+
 	// total, if not nil, says that it has aggregates and no GROUP BY. An outer row that matches none of the rows then has a row too.
 	total *total
 	// first says that an outer row has only the first of its rows, in this order.
@@ -35,21 +38,29 @@ type total struct {
 }
 
 // The texts of a subqueryTerm.
-const scalarSubquery, existsSubquery, inSubquery = "scalar", "exists", "in"
+const scalarSubquery, existsSubquery, inSubquery, arraySubquery = "scalar", "exists", "in", "array"
 
 // resolveSubquery binds one. The arguments of the result are the operand of an IN, and then the columns that it borrows.
 func (r resolver) resolveSubquery(t *term) *term {
 	if r.stage == nil {
 		refuse(t.at, "a subquery is not supported in VALUES or in a key: use a SELECT")
 	}
-	var args []*term
-	if r.correlated = nil; t.text == inSubquery {
-		args = append(args, r.resolve(t.args[0]))
+	if r.parameters != nil {
+		refuse(t.at, "a lambda cannot have a subquery")
 	}
-	q, env := t.query, r.stage.env
-	env.outer = append(slices.Clip(env.outer), r.scope)
+	var args []*term
+	q, env, bound := t.query, r.stage.env, *t
+	env.outer, env.lateral = append(slices.Clip(env.outer), r.scope), nil
 	s := &subquery{at: t.at, host: r.stage}
-	if q.single == nil {
+	if q.readsLists() {
+		env.lateral = &lateral{scope: r.scope, parent: r.lateral, correlated: r.correlated}
+		s.rows = r.query(q, env).node
+		if s.borrowed, s.standIns = env.lateral.borrowed, env.lateral.standIns; s.borrowed != nil || r.lateral != nil || !t.isJoinable() {
+			bound.kind = listedTerm
+		}
+	} else if !t.isJoinable() {
+		refuse(t.at, "ARRAY(...), and ANY or ALL other than = ANY and <> ALL, are supported only over a row's own list: for a table, use an aggregate such as list or max")
+	} else if q.single == nil {
 		s.rows = r.query(q, env).node
 	} else if inner := r.block(q, env.inside(q), r.scope); inner.correlation == nil {
 		s.rows = inner.finish(q).node
@@ -62,10 +73,20 @@ func (r resolver) resolveSubquery(t *term) *term {
 	if t.text != existsSubquery && len(s.selects) != 1 {
 		refuse(q.at, "this subquery must have one column, and has %d", len(s.selects))
 	}
-	bound := *t
-	bound.subquery = s
+	if bound.kind != listedTerm {
+		r.correlated = nil
+	}
+	if bound.subquery = s; t.text == inSubquery {
+		args = append(args, r.resolve(t.args[0]))
+	}
+	if bound.kind != listedTerm && args != nil {
+		checkOfRow(args[0], "the operand of a subquery")
+	}
 	return r.resolved(bound, append(args, s.borrowed...)...)
 }
+
+// isJoinable reports whether a subquery is of a kind that can be joined to the rows around it.
+func (t term) isJoinable() bool { return t.text != arraySubquery && t.comparison() == expr.OpEqual }
 
 // borrow notes the columns of the outer query in a resolved name.
 func (c *correlated) borrow(t *term) {
@@ -91,7 +112,10 @@ func (k *block) decorrelate(s *subquery, t *term) {
 		checkOrdered(item.value.at, key)
 		s.order = append(s.order, expr.SortKey{Value: InTermsOf(key, all.Out, all.Values), Descending: item.descending, NullsFirst: item.nullsFirst})
 	}
-	s.rows = k.stage.onto(k.input)
+	if g != nil && g.unnesting.Lists != nil {
+		refuse(s.at, "a subquery that uses the query around it cannot unnest its groups")
+	}
+	s.rows = k.unnesting.onto(k.stage.onto(k.input))
 	own := ownersOf(s.rows)
 	for _, c := range k.correlation {
 		if first, second, ok := own.equated(c); ok {
@@ -143,11 +167,11 @@ func (s *subquery) requireEqualities() {
 	}
 }
 
-// membership returns the equality that IN stands for.
-func (s *subquery) membership(value *expr.Expr) *expr.Expr {
+// membership returns the comparison that IN or ANY stands for.
+func (s *subquery) membership(op expr.Op, value *expr.Expr) *expr.Expr {
 	_, err := expr.Unify(value, expr.Column(0, s.selects[0].Type)) // Unlike =, IN casts no string to a number.
 	check(s.at, err)
-	return call(s.at, expr.OpEqual, value, s.selected())
+	return call(s.at, op, value, s.selected())
 }
 
 // selected returns its one value. A literal that is selected keeps its type.
@@ -176,7 +200,7 @@ func (k *block) semiJoin(t *term) bool {
 		return false
 	case t.text == inSubquery:
 		value := k.typed(t.args[0], nil)
-		switch equality := s.membership(value); {
+		switch equality := s.membership(expr.OpEqual, value); {
 		case kind == Anti && s.onBoth != nil:
 			conditions = append(conditions, call(t.at, "coalesce", equality, expr.Bool(true)))
 		case s.keys != nil && equality.Args[1].MayFail(): // A key would be computed also for the rows that no outer row asks for.

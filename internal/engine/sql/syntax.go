@@ -1,6 +1,10 @@
 package sql
 
-import "lockstep/internal/engine/expr"
+import (
+	"cmp"
+
+	"lockstep/internal/engine/expr"
+)
 
 // A query is one SELECT, or other queries with an operator between them.
 type query struct {
@@ -42,26 +46,44 @@ type selectItem struct {
 	isOfStar bool
 }
 
+// name returns that of the item's column.
+func (item selectItem) name() string {
+	switch t := item.value; {
+	case item.alias != "":
+		return item.alias
+	case t.kind == nameTerm:
+		return t.path[len(t.path)-1]
+	}
+	return nameOf(item.value)
+}
+
 type orderItem struct {
 	value                  *term
 	descending, nullsFirst bool
 	spelled                string // the words after the value, as they are in the name of a column
 }
 
-// A source is a named table, a subquery, VALUES or a join.
+// A source is a named table, a subquery, VALUES, the elements of a list, or a join.
 type source struct {
-	at      int
-	table   string
-	query   *query
-	rows    [][]*term
-	alias   string
-	columns []token
+	at         int
+	table      string
+	query      *query
+	rows       [][]*term
+	list       *term // of the function that table names
+	ordinality bool
+	alias      string
+	columns    []token
 
 	kind        JoinKind
 	left, right *source
 	on          *term
 	using       []token
 }
+
+// noFrom returns what a SELECT without FROM reads.
+func noFrom(at int) []*source { return []*source{{at: at, rows: [][]*term{{}}}} }
+
+func (s *source) isNone() bool { return s.rows != nil && len(s.rows[0]) == 0 }
 
 type termKind uint8
 
@@ -83,6 +105,12 @@ const (
 	extractTerm                   // text is the part
 	subqueryTerm                  // query, and text is its kind
 	groupingTerm                  // GROUPING(...)
+	lambdaTerm                    // path has its parameters
+	parameterTerm                 // what the name of one is resolved to: text counts back from the innermost
+	namedTerm                     // text := its argument
+	unnestTerm                    // in a SELECT. text is empty, or recursively
+	outerTerm                     // what a name is resolved to that a lateral borrows: value
+	listedTerm                    // what a subqueryTerm is resolved to that reads only lists
 	literalTerm                   // only in a filter: text, of the type that is spelled
 )
 
@@ -100,26 +128,30 @@ type term struct {
 	args    []*term
 	to      *expr.Type
 	query   *query
+	// spelling, if not nil, makes the name of its column.
+	spelling []any
 
 	below, depth  int // how many terms are below it once it is written out, and how far
 	hasAggregates bool
 	hasSubquery   bool
+	hasUnnest     bool
 	inFilter      bool
 
 	// These are set once its names are resolved.
 	value     *expr.Expr
 	subquery  *subquery
-	shape     int  // the same for equal terms
-	hasColumn bool // outside of aggregates
+	block     *block // of an unnest
+	shape     int    // the same for equal terms
+	hasColumn bool   // outside of aggregates
 	hasAlias  bool
 }
 
 // over returns t with the given arguments, unless that is too deep.
 func (t term) over(args ...*term) *term {
 	t.args, t.below, t.depth, t.hasAggregates = args, 0, 0, t.kind == aggregateTerm || t.kind == groupingTerm
-	t.hasSubquery = t.kind == subqueryTerm
+	t.hasSubquery, t.hasUnnest = t.kind == subqueryTerm, t.kind == unnestTerm
 	for _, arg := range args {
-		t.hasSubquery = t.hasSubquery || arg.hasSubquery
+		t.hasSubquery, t.hasUnnest = t.hasSubquery || arg.hasSubquery, t.hasUnnest || arg.hasUnnest
 		t.hasAggregates, t.inFilter = t.hasAggregates || arg.hasAggregates, arg.inFilter
 		t.below, t.depth = t.below+arg.below+1, max(t.depth, arg.depth+1)
 	}
@@ -138,6 +170,16 @@ func (t term) movedTo(at int) *term {
 
 func (t term) isLiteral() bool {
 	return t.kind == numberTerm || t.kind == stringTerm || t.kind == wordTerm
+}
+
+// comparison returns that of an IN, an ANY or an ALL.
+func (t term) comparison() expr.Op { return cmp.Or(expr.Op(t.spelled), expr.OpEqual) }
+
+// checkOfRow refuses a term that does not have one value for each row that its SELECT reads.
+func checkOfRow(t *term, where string) {
+	if t.hasUnnest {
+		refuse(t.at, "unnest cannot be in %s: put it in FROM, as in FROM t, unnest(t.list) AS u(element)", where)
+	}
 }
 
 func (t term) is(op expr.Op) bool { return t.kind == operatorTerm && t.text == string(op) }

@@ -36,7 +36,7 @@ type lexer struct {
 
 var (
 	numberPattern = regexp.MustCompile(strings.ReplaceAll(`^(#(\.(#)?)?|\.#)([eE][-+]?\d+)?$`, "#", `\d+(_\d+)*`))
-	longSymbols   = []string{"<=", ">=", "<>", "!=", "==", "::", "//", "||", "**", "->", "<<", ">>", "!~"}
+	longSymbols   = []string{"<=", ">=", "<>", "!=", "==", "::", ":=", "//", "||", "**", "->", "<<", ">>", "!~"}
 )
 
 func (l *lexer) next() token {

@@ -13,7 +13,7 @@ type Query struct {
 	Names []string // of Root's columns. One that is taken has a suffix, as in a file that DuckDB writes
 }
 
-// A Node is a *Scan, *Values, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit or *UnionAll.
+// A Node is a *Scan, *Values, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit, *UnionAll or *Unnest.
 // Each use of a WITH table has its own copy. Only the rows of a subquery may be in a tree twice, and no node has their columns twice.
 type Node interface {
 	// Columns returns those of its rows, each as an expr.Column. A column's number is its own in the whole query,
@@ -82,6 +82,8 @@ type Call struct {
 	*expr.Aggregate
 	// Distinct says that it takes each value of its Args once. The keys of its Order then read only those.
 	Distinct bool
+
+	ties int // the last keys of its Order that the text lacks: see aligned
 }
 
 // InTermsOf returns e with each of some values replaced by another.
@@ -104,10 +106,7 @@ type Sort struct {
 }
 
 // A SortKey is one expression of an ORDER BY.
-type SortKey struct {
-	Value                  *expr.Expr
-	Descending, NullsFirst bool
-}
+type SortKey = expr.SortKey
 
 // Limit keeps the first Rows that follow the first Offset.
 type Limit struct {
@@ -121,6 +120,24 @@ type Limit struct {
 type UnionAll struct {
 	Inputs []Node
 	Out    []*expr.Expr
+}
+
+// Unnest gives each row once for each position that any of its Lists has, with their elements there. Those of a shorter list are NULL.
+type Unnest struct {
+	Input    Node
+	Lists    []*expr.Expr
+	Out      []*expr.Expr
+	Position *expr.Expr // from 1, or nil
+	// Outer says that a row without elements is given once, with NULLs.
+	Outer bool
+}
+
+func (n *Unnest) Columns() []*expr.Expr {
+	all := slices.Concat(n.Input.Columns(), n.Out)
+	if n.Position != nil {
+		all = append(all, n.Position)
+	}
+	return all
 }
 
 func (n *Scan) Columns() []*expr.Expr      { return n.Out }

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"slices"
+	"strconv"
 
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/meaning"
@@ -18,6 +19,7 @@ type grouping struct {
 	places    map[int]int // in groups, by the shape of each group of the text
 	sets      *sets       // or nil
 	after     stage
+	unnesting unnesting
 }
 
 func (g *grouping) over(input Node) Node {
@@ -71,6 +73,8 @@ func (b *binder) condition(t *term, g *grouping) *expr.Expr {
 
 func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 	switch {
+	case g == nil && t.kind == aggregateTerm && b.peeking:
+		return b.addCall(&grouping{columns: map[int]*expr.Expr{}}, t)
 	case g == nil && t.kind == aggregateTerm:
 		refuse(t.at, "an aggregate can be only in SELECT, HAVING and ORDER BY, and not within another")
 	case t.kind == groupingTerm && (g == nil || g.columns[t.shape] == nil):
@@ -83,12 +87,23 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 	case t.kind == columnTerm:
 		refuse(t.at, "the column %q must be in GROUP BY, or within an aggregate", t.text)
 	}
+	if t.kind == functionTerm && len(t.args) == 2 && t.args[1].kind == lambdaTerm {
+		return b.withLambda(t, g)
+	}
 	args := make([]*expr.Expr, len(t.args))
 	for i, arg := range t.args {
+		if arg.kind == lambdaTerm || arg.kind == namedTerm && t.text != string(expr.OpPack) {
+			refuse(arg.at, "%s does not take this kind of argument here", t.text)
+		}
 		args[i] = b.typeOf(arg, g)
 	}
-	if t.kind == subqueryTerm {
+	switch t.kind {
+	case subqueryTerm:
 		return b.subqueryValue(t, args, g)
+	case listedTerm:
+		return b.listedValue(t, args)
+	case unnestTerm:
+		return b.unnested(t, args[0], g)
 	}
 	e, err := b.apply(t, args)
 	check(t.at, err)
@@ -102,8 +117,13 @@ var negations = map[expr.Op]expr.Op{notLike: expr.OpLike, notILike: expr.OpILike
 
 func (b *binder) apply(t *term, args []*expr.Expr) (*expr.Expr, error) {
 	switch t.kind {
-	case columnTerm:
+	case columnTerm, outerTerm:
 		return t.value, nil
+	case parameterTerm:
+		back, err := strconv.Atoi(t.text)
+		return b.parameters[len(b.parameters)-back], err
+	case namedTerm:
+		return args[0], nil
 	case numberTerm:
 		return expr.Number(t.text)
 	case stringTerm:
@@ -125,6 +145,9 @@ func (b *binder) apply(t *term, args []*expr.Expr) (*expr.Expr, error) {
 		return meaning.Member(args[0], t.text)
 	case extractTerm:
 		return meaning.Extract(t.text, args[0])
+	}
+	if t.kind == functionTerm && t.text == string(expr.OpPack) {
+		return pack(t, args), nil
 	}
 	if op, ok := negations[expr.Op(t.text)]; ok {
 		return expr.Call(expr.OpNot, call(t.at, op, args...))

@@ -44,7 +44,11 @@ func (b *binder) values(s *source) relation {
 		node.Lists, node.Out, names = append(node.Lists, column), append(node.Out, b.newColumn(column[0].Type.WithMeaning(meant))), append(names, fmt.Sprint("col", i))
 	}
 	if names == nil {
-		node.Lists, node.Out = [][]*expr.Expr{{expr.Bool(true)}}, []*expr.Expr{b.newColumn(expr.Type{Kind: expr.Boolean})}
+		node = b.oneRow()
 	}
 	return relation{node, names}
+}
+
+func (b *binder) oneRow() *Values {
+	return &Values{[][]*expr.Expr{{expr.Bool(true)}}, []*expr.Expr{b.newColumn(expr.Type{Kind: expr.Boolean})}}
 }

@@ -1,4 +1,4 @@
-// Package compute has the operators that evaluate expressions: one makes fields of them, and one filters rows.
+// Package compute has the operators that evaluate expressions: one makes fields of them, one filters rows, and one unnests lists.
 package compute
 
 import (

@@ -1,0 +1,150 @@
+package sql
+
+import (
+	"slices"
+	"strconv"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/meaning"
+)
+
+// parameter returns the parameter of a lambda, or the member of one, that t names. Otherwise it returns nil.
+func (r resolver) parameter(t *term) *term {
+	for i, name := range slices.Backward(r.parameters) {
+		if columnar.SameName(name, t.path[0]) {
+			return r.members(r.resolved(term{kind: parameterTerm, at: t.at, text: strconv.Itoa(len(r.parameters) - i)}), t.path[1:])
+		}
+	}
+	return nil
+}
+
+func (b *binder) members(value *term, names []string) *term {
+	for _, name := range names {
+		value = b.resolved(term{kind: memberTerm, at: value.at, text: name}, value)
+	}
+	return value
+}
+
+// withLambda is typeOf for a function whose second argument is one.
+func (b *binder) withLambda(t *term, g *grouping) *expr.Expr {
+	list, written := b.typeOf(t.args[0], g), t.args[1]
+	element, position := b.elementOf(t.at, list), b.newColumn(positionType)
+	outer := b.parameters
+	b.parameters = append(slices.Clip(outer), []*expr.Expr{element, position}[:len(written.path)]...)
+	body := b.typeOf(written.args[0], g)
+	b.parameters = outer
+	e, err := meaning.Map(expr.Op(t.text), list, body, element, position)
+	check(t.at, err)
+	return e
+}
+
+var positionType = expr.Type{Kind: expr.BigInt}
+
+// elementOf returns a new column for the elements of a list.
+func (b *binder) elementOf(at int, list *expr.Expr) *expr.Expr {
+	if list.Type.Kind != expr.List {
+		refuse(at, "this needs a list, and not %v. For a map, write map_entries(...)", list.Type)
+	}
+	return b.newColumn(meaning.TypeOf(call(at, expr.OpElement, list, number(1))))
+}
+
+// pack returns the struct of a call of struct_pack.
+func pack(t *term, values []*expr.Expr) *expr.Expr {
+	e := call(t.at, expr.OpPack, values...)
+	for i, arg := range t.args {
+		if arg.kind != namedTerm && arg.kind != columnTerm && arg.kind != memberTerm {
+			refuse(arg.at, "a member needs a name: write name := value")
+		}
+		if e.Type.Names[i] = arg.text; arg.text == "" {
+			refuse(arg.at, "a member's name cannot be empty")
+		}
+	}
+	if len(placesOf(e.Type.Names)) < len(values) {
+		refuse(t.at, "two members of the struct have the same name")
+	}
+	return e
+}
+
+// An unnesting collects the lists of a SELECT whose elements are to stand side by side.
+type unnesting struct {
+	Unnest
+	elements map[int]*expr.Expr // by the shape of the list
+}
+
+func (u *unnesting) onto(rows Node) Node {
+	if u.Lists == nil {
+		return rows
+	}
+	u.Input = rows
+	return &u.Unnest
+}
+
+// unnested returns the value of an unnestTerm, given its list. That reads the columns of g, unless that is nil.
+func (b *binder) unnested(t *term, list *expr.Expr, g *grouping) *expr.Expr {
+	u := &t.block.unnesting
+	if g != nil {
+		u = &g.unnesting
+	}
+	if element := u.elements[t.args[0].shape]; element != nil {
+		return element
+	}
+	if list.Type.Kind == expr.Null {
+		list = call(t.at, "list_value")
+	}
+	if list.Type.Kind == expr.Struct || t.text == recursively {
+		refuse(t.at, "this unnest can give several columns, so it must stand by itself in SELECT")
+	}
+	element := b.elementOf(t.at, list)
+	if !b.peeking {
+		if u.elements == nil {
+			u.elements = map[int]*expr.Expr{}
+		}
+		u.Lists, u.Out, u.elements[t.args[0].shape] = append(u.Lists, list), append(u.Out, element), element
+	}
+	return element
+}
+
+// peek returns the type of a resolved term before it is known whether its SELECT has groups. It adds nothing to the query.
+func (b *binder) peek(t *term) expr.Type {
+	defer func(before bool) { b.peeking = before }(b.peeking)
+	b.peeking = true
+	return b.typed(t, nil).Type
+}
+
+// recursively is the text of an unnestTerm that takes apart all lists of lists, and then all structs.
+const recursively = "recursively"
+
+// withoutStructs returns the columns that one of a SELECT stands for, if it is the unnest of a struct or a recursive one.
+func (k *block) withoutStructs(c column) []column {
+	t := c.value
+	if t.kind != unnestTerm {
+		return []column{c}
+	}
+	whole := t.args[0]
+	held := k.peek(whole)
+	if held.Kind == expr.List && t.text == recursively {
+		for held = held.Children[0]; held.Kind == expr.List; held = held.Children[0] {
+			whole = k.resolved(term{kind: functionTerm, at: t.at, text: "flatten"}, whole)
+		}
+		whole = k.resolved(term{kind: unnestTerm, at: t.at, block: k}, whole)
+		c.value = whole
+	}
+	if held.Kind != expr.Struct {
+		return []column{c}
+	}
+	return k.membersOf(whole, t.text == recursively)
+}
+
+// membersOf returns a column for each member of a struct. If deep, those that are structs are taken apart too.
+func (b *binder) membersOf(whole *term, deep bool) (columns []column) {
+	held := b.peek(whole)
+	for i, name := range held.Names {
+		if member := b.members(whole, []string{name}); deep && held.Children[i].Kind == expr.Struct {
+			columns = append(columns, b.membersOf(member, deep)...)
+		} else {
+			columns = append(columns, column{name: name, value: member})
+		}
+	}
+	return columns
+}
