@@ -134,11 +134,10 @@ func countedAmong(list, other *Expr, has bool, comparison Op) (*Expr, error) {
 }
 
 func bindSlice(f *function, args []*Expr) (*Expr, error) {
-	if k := args[0].Type.Kind; k != List && k != Varchar || castCost(args[1], BigInt) == never || castCost(args[2], BigInt) == never {
+	t := args[0].Type
+	if t.Kind != List && t.Kind != Varchar || t.JSON || castCost(args[1], BigInt) == never || castCost(args[2], BigInt) == never {
 		return nil, nil
 	}
-	t := args[0].Type
-	t.JSON = false
 	return &Expr{Op: f.Name, Type: t, Args: []*Expr{must(Cast(args[0], t)), asBig(args[1]), asBig(args[2])}}, nil
 }
 
