@@ -44,3 +44,31 @@ An answer used to name its key's place in the request. It now gives the step fro
 A row of `samples` is 28.6 bytes as a record, beside its key.
 
 An unfinished job is resumed only by the build that began it, so no saved bucket of an older format is ever read.
+
+## Keys and partners
+
+`BenchmarkSet` numbers 900,000 keys of 64 bits. Nanoseconds a key, in two turns on a busy machine:
+
+| | A wave of Zipf keys | Adding | Finding | Missing |
+|---|--:|--:|--:|--:|
+| Loops of loads that nothing waits for | 25, 26 | 31, 40 | 14, 21 | 18, 19 |
+| Prefetch instructions, and a short loop for a new word | 16, 17 | 21, 22 | 11, 11 | 10, 12 |
+| Three kernels in assembly, of which the first prefetches for the next block | 15, 12 | 20, 18 | 9, 9 | 9, 8 |
+
+What is left is memory. `PREFETCHT1` was no better than `T0`, nor blocks of 64 keys than 256.
+
+A `Picker` found a partner's entry with two dependent loads, the second to see whether the first was stale. Entries are now counted over all row groups, so that one load tells: 0.48 s of the rig's profile became 0.15.
+A listed column comes as a vector over its list, so the writer hashes a dozen values for a row group, and not one for each partner.
+
+## Memory
+
+The rig on an S3 server, with plain Zipf keys, as the slice has them. Peak resident memory of the fullest worker, in MB:
+
+| | |
+|---|--:|
+| Before | 910, 969 |
+| Packed rows, in room of the size that the first rows show; input buffers are not cleared | 789 to 828 |
+| The heap grows by a fifth of what is live between collections, not by half | 684, 686 |
+
+Collecting takes under 1% of the CPU, since the heap has few pointers. Touching fresh memory took up to a fifth, so the smaller heap is no slower.
+A file that was read before the plan came stayed in memory for the whole job, 39 MB, because a callback on the job's context still referred to it.

@@ -21,6 +21,8 @@ type readAhead struct {
 	full  []chan struct{} // by part
 	ended chan struct{}
 	taken atomic.Int64
+	// unwatch makes kept let go of it.
+	unwatch func() bool
 }
 
 // ReadAhead implements store.ReadAhead, which documents it.
@@ -41,8 +43,10 @@ func ReadAhead(ctx, asking context.Context, o contract.Object) {
 		a.full = append(a.full, make(chan struct{}))
 	}
 	held := &b.client.Ahead
-	held.Store(o, a)
-	context.AfterFunc(ctx, func() { held.CompareAndDelete(o, a) })
+	a.unwatch = context.AfterFunc(ctx, func() { held.CompareAndDelete(o, a) })
+	if held.Store(o, a); ctx.Err() != nil {
+		held.CompareAndDelete(o, a)
+	}
 	coming := a.full
 	r := b.rangedRead(contract.Object{Size: o.Size, Version: o.Version}, parts, 0, func([]byte) {
 		close(coming[0])
@@ -86,6 +90,7 @@ func (b *Bucket) takeAhead(ctx context.Context, o contract.Object, from, to int6
 	}
 	if a.taken.Add(to-from) >= o.Size {
 		b.client.Ahead.Delete(o)
+		a.unwatch()
 	}
 	return a.data[from:to:to]
 }
