@@ -71,4 +71,4 @@ The rig on an S3 server, with plain Zipf keys, as the slice has them. Peak resid
 | The heap grows by a fifth of what is live between collections, not by half | 684, 686 |
 
 Collecting takes under 1% of the CPU, since the heap has few pointers. Touching fresh memory took up to a fifth, so the smaller heap is no slower.
-A file that was read before the plan came stayed in memory for the whole job, 39 MB, because a callback on the job's context still referred to it.
+A file that was read before the plan came stayed in memory for the whole job, 39 MB, since nobody took its first four bytes, and a callback on the job's context referred to it.

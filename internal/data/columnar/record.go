@@ -10,16 +10,16 @@ import (
 )
 
 // So few rows stay in the nearest cache while each column is put in them or taken from them.
-const stretchRows = 128
+const runRows = 128
 
 // A RowPacker holds the scratch space for making records. The zero value is ready.
 type RowPacker struct {
 	heads []byte
-	// tails has a stretch of each column that has any. Those of strings with no code are in the batch's own memory.
+	// tails has those of a few rows, for each column that has any. Those of strings with no code are in the batch's own memory.
 	tails []Column
 	own   []Column
 	flat  Column
-	tags  [stretchRows]uint64
+	tags  [runRows]uint64
 }
 
 var errLargeRow = errors.New("a row is too large to hold")
@@ -34,8 +34,8 @@ func (p *RowPacker) Pack(l *Layout, dst []Column, b *Batch) error {
 		}
 	}
 	mem.Resize(&p.own, len(l.cells))
-	for from, rows := 0, b.Rows(); from < rows && l.record != nil; from += stretchRows {
-		n := min(stretchRows, rows-from)
+	for from, rows := 0, b.Rows(); from < rows && l.record != nil; from += runRows {
+		n := min(runRows, rows-from)
 		clear(mem.Resize(&p.heads, n*l.head+mem.ShortValue))
 		p.tails = p.tails[:0]
 		for i := range l.cells {
@@ -163,7 +163,7 @@ func distances[T int32 | int64](tags []uint64, values []T, base int64) {
 	}
 }
 
-// assemble appends a stretch's heads, each with its tails.
+// assemble appends the heads of a few rows, each with its tails.
 func (p *RowPacker) assemble(records *Column, head, rows int) {
 	if records.Leaf.Width > 0 {
 		copy(mem.Extend(&records.Data, rows*head), p.heads)

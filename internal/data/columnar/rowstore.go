@@ -176,10 +176,10 @@ func (r *RowStore) addSlack() {
 // check reports whether the records from some row on can be read.
 func (r *RowStore) check(first int) bool {
 	records := r.records()
-	s := stretch{data: records.Data}
-	var ends [stretchRows]int
+	s := recordRun{data: records.Data}
+	var ends [runRows]int
 	for ; first < r.rows; first += s.n {
-		s.n = min(stretchRows, r.rows-first)
+		s.n = min(runRows, r.rows-first)
 		for i := range s.n {
 			if s.starts[i], ends[i] = (first+i)*r.head, (first+i+1)*r.head; r.record.Width == 0 {
 				s.starts[i], ends[i] = records.Offsets[first+i], records.Offsets[first+i+1]
@@ -202,14 +202,14 @@ func (r *RowStore) check(first int) bool {
 
 // GatherPacked appends the given rows, which may repeat, to the first columns of dst, which are those of a packed batch.
 func (r *RowStore) GatherPacked(dst []Column, rows []int32) {
-	var s stretch
+	var s recordRun
 	for i := range r.packed.Columns {
 		src := &r.packed.Columns[i]
 		if src.Leaf != r.record {
 			dst[i].Gather(src, rows)
 			continue
 		}
-		for some := range slices.Chunk(rows, stretchRows) {
+		for some := range slices.Chunk(rows, runRows) {
 			r.fetch(&s, some)
 			dst[i].GatherValues(src, some)
 		}
@@ -239,9 +239,9 @@ func (r *RowStore) gatherFlat(dst func(column int) *Column, rows []int32) {
 			cells = i + 1
 		}
 	}
-	var s stretch
+	var s recordRun
 	for ; len(rows) > 0 && cells > 0; rows = rows[s.n:] {
-		r.fetch(&s, rows[:min(len(rows), stretchRows)])
+		r.fetch(&s, rows[:min(len(rows), runRows)])
 		for i, column := range r.given[:cells] {
 			switch c := &r.cells[i]; {
 			case c.kind == apartCell:
@@ -263,7 +263,7 @@ func (r *RowStore) gatherRepeated(dst []Column, rows []int32) {
 }
 
 // fetch makes s the records of some rows, and has them brought to the cache.
-func (r *RowStore) fetch(s *stretch, rows []int32) {
+func (r *RowStore) fetch(s *recordRun, rows []int32) {
 	records, head := r.records(), r.head
 	s.data, s.n = records.Data, len(rows)
 	starts, cursors := s.starts[:len(rows)], s.cursors[:len(rows)]

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
@@ -128,9 +129,8 @@ func (t *Table) load(ctx context.Context, r *lockstep.Round, saved []plan.Stored
 		}
 		sections, err := get(ctx, r, s.Where, t.within(s))
 		for bucket := range t.within(s).All {
-			for rest := sections[bucket]; err == nil && len(rest) > 0; {
-				end := 4 + binary.LittleEndian.Uint32(rest)
-				rest, err = rest[end:], t.add(origin{pass: s.Pass}, rest[4:end], in)
+			if err == nil {
+				err = t.addSection(s.Pass, sections[bucket], in)
 			}
 		}
 		if err != nil {
@@ -140,6 +140,14 @@ func (t *Table) load(ctx context.Context, r *lockstep.Round, saved []plan.Stored
 	}
 	t.passes = append(t.passes, passes...)
 	return nil
+}
+
+// addSection adds the saved pieces of one bucket. One that is cut short is empty, and so malformed.
+func (t *Table) addSection(pass int, section []byte, in *room) (err error) {
+	for rest := (mem.Cursor{Rest: section}); err == nil && len(rest.Rest) > 0; {
+		err = t.add(origin{pass: pass}, rest.Prefixed(), in)
+	}
+	return err
 }
 
 // fetched is a table's pieces of one pass: as they came, and later as they are saved.

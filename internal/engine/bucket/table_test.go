@@ -1,7 +1,9 @@
 package bucket
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -134,4 +136,40 @@ func TestASecondServerDeclinesUnlessTheBuffersForTheRowsFitToo(t *testing.T) {
 	if _, err := s.Hold(t.Context(), partition); !errors.Is(err, ask.ErrDeclined) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// Pieces from a maker, from the store and for a second copy all come in by Table.add, and are cut for saving only after that.
+func FuzzSavedSection(f *testing.F) {
+	schema := columnar.Flat(columnar.Spec{Name: "key", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "n", Kind: columnar.Int, Width: 8}, columnar.Spec{Name: "text", Kind: columnar.String})
+	set := &Set{Set: &shuffle.Set{Schema: schema, Format: key.Of(schema, []int{0}, schema, []int{0}, 1), Partitions: 1}, Held: []int{1, 2}, RowBytes: 32}
+	layout, err := columnar.NewLayout(schema, set.Held, []columnar.Code{{Bits: 3}, {List: [][]byte{[]byte("id-")}, Alphabet: []byte("0123456"), Most: 4}})
+	ct.Check(f, err)
+	set.Pack(layout)
+	b := columnar.NewBatch(schema)
+	for n := range int64(12) {
+		columnar.AppendValue(&b.Columns[0], n/2)
+		columnar.AppendValue(&b.Columns[1], n)
+		b.Columns[2].AppendBytes(fmt.Append(nil, "id-", n*n))
+	}
+	b, err = new(shuffle.Packer).Pack(set.Set, b)
+	ct.Check(f, err)
+	for _, compress := range []bool{false, true} {
+		piece := append(new(columnar.Packer).Frame(b, compress), 0)
+		section := append(binary.LittleEndian.AppendUint32(nil, uint32(len(piece))), piece...)
+		f.Add(section)
+		f.Add(section[:len(section)-1])
+	}
+	f.Fuzz(func(t *testing.T, section []byte) {
+		table, got := newTable(set, partition, 0, plan.GiB), columnar.NewBatch(schema.Select(set.Held...))
+		if table.addSection(0, section, &room{limit: plan.GiB}) != nil {
+			return
+		}
+		ct.Check(t, table.group())
+		for number := range table.nullKey() {
+			table.Rows.Gather(got.Columns, table.Groups.Rows(number))
+		}
+		if got.Rows() != table.Rows.Rows() {
+			t.Errorf("the keys have %d rows of %d", got.Rows(), table.Rows.Rows())
+		}
+	})
 }

@@ -88,7 +88,8 @@ func (b *Bucket) takeAhead(ctx context.Context, o contract.Object, from, to int6
 	default:
 		return nil
 	}
-	if a.taken.Add(to-from) >= o.Size {
+	const unread = 16 // Nobody asks for the few bytes that only say what kind of file it is.
+	if a.taken.Add(to-from) >= o.Size-unread {
 		b.client.Ahead.Delete(o)
 		a.unwatch()
 	}

@@ -10,21 +10,21 @@ import (
 // recordSlack is how far beyond a record's end its readers may load.
 const recordSlack = mostLetters + 8
 
-// A stretch is a few records that are being read, cell after cell.
+// A recordRun is a few records that are being read, cell after cell.
 //
 // Only skip may be given records that nobody has checked. The rest loads without testing bounds. That is safe since
 // data has recordSlack, and a RowStore takes no record unless it has a whole head and skip finds its tails to fill the rest.
-type stretch struct {
+type recordRun struct {
 	data []byte
 	n    int
 	// Each record begins at its start, and has the next cell's tail at its cursor.
-	starts, cursors [stretchRows]int
-	tags            [stretchRows]uint64
-	indexes         [stretchRows]int32
+	starts, cursors [runRows]int
+	tags            [runRows]uint64
+	indexes         [runRows]int32
 }
 
 // readTags returns those of a cell, and the greatest.
-func (s *stretch) readTags(c *cell) (tags []uint64, most uint64) {
+func (s *recordRun) readTags(c *cell) (tags []uint64, most uint64) {
 	tags = s.tags[:s.n]
 	data, shift, mask := unsafe.Add(unsafe.Pointer(unsafe.SliceData(s.data)), c.tagAt), c.shift&7, uint64(1)<<c.bits-1
 	for i, start := range s.starts[:len(tags)] {
@@ -35,7 +35,7 @@ func (s *stretch) readTags(c *cell) (tags []uint64, most uint64) {
 }
 
 // escaped returns the value that follows an escape in a record, and moves past it. It is nil if there is none, or the cell cannot have it.
-func (s *stretch) escaped(c *cell, i int) []byte {
+func (s *recordRun) escaped(c *cell, i int) []byte {
 	in := mem.Cursor{Rest: s.data[min(s.cursors[i], len(s.data)):]}
 	v := in.Take(int(in.Number()))
 	if width := c.leaf.Width; in.Failed || c.kind == rangeCell && len(v) > 8 || c.kind == listCell && width > 0 && len(v) != width {
@@ -46,7 +46,7 @@ func (s *stretch) escaped(c *cell, i int) []byte {
 }
 
 // skip moves past a cell's tails, and reports whether its tags and escapes are valid.
-func (s *stretch) skip(c *cell) (ok bool) {
+func (s *recordRun) skip(c *cell) (ok bool) {
 	if c.kind == fixedCell && c.tags == 1<<c.bits {
 		return true
 	}
@@ -74,7 +74,7 @@ func (s *stretch) skip(c *cell) (ok bool) {
 }
 
 // take appends a cell's values to a column.
-func (s *stretch) take(dst *Column, c *cell) {
+func (s *recordRun) take(dst *Column, c *cell) {
 	if c.bits == 0 {
 		s.takeValues(dst, c)
 		return
@@ -104,7 +104,7 @@ func (s *stretch) take(dst *Column, c *cell) {
 	}
 }
 
-func (s *stretch) takeValues(dst *Column, c *cell) {
+func (s *recordRun) takeValues(dst *Column, c *cell) {
 	width, starts := c.leaf.Width, s.starts[:s.n]
 	values, from := mem.Extend(&dst.Data, width*len(starts)), s.data[c.at:]
 	switch width {
@@ -130,7 +130,7 @@ func takeFixed[T any](dst []T, data []byte, starts []int) {
 	}
 }
 
-func takeRange[T int32 | int64](s *stretch, values []T, c *cell, most uint64) {
+func takeRange[T int32 | int64](s *recordRun, values []T, c *cell, most uint64) {
 	tags, nulls := s.tags[:len(values)], uint64(c.leaf.MaxDef)
 	base := uint64(c.base) - nulls
 	for i, tag := range tags {
@@ -146,7 +146,7 @@ func takeRange[T int32 | int64](s *stretch, values []T, c *cell, most uint64) {
 	}
 }
 
-func (s *stretch) takeLengths(dst *Column, tags []uint64) {
+func (s *recordRun) takeLengths(dst *Column, tags []uint64) {
 	at, nulls := len(dst.Data), uint64(dst.Leaf.MaxDef)
 	ends, end := mem.Extend(&dst.Offsets, len(tags))[:len(tags)], at
 	for i, tag := range tags {
@@ -161,7 +161,7 @@ func (s *stretch) takeLengths(dst *Column, tags []uint64) {
 	}
 }
 
-func (s *stretch) takeSpelled(dst *Column, c *cell, tags []uint64) {
+func (s *recordRun) takeSpelled(dst *Column, c *cell, tags []uint64) {
 	ends := mem.Extend(&dst.Offsets, len(tags))
 	for i := 0; i < len(tags); i++ {
 		data := mem.Grow(dst.Data, (len(tags)-i)*spelledRoom)
@@ -178,7 +178,7 @@ func (s *stretch) takeSpelled(dst *Column, c *cell, tags []uint64) {
 	}
 }
 
-func (s *stretch) takeListed(dst *Column, c *cell, tags []uint64) {
+func (s *recordRun) takeListed(dst *Column, c *cell, tags []uint64) {
 	if d := dst.Dictionary; d != nil {
 		indexes := mem.Extend(&dst.Indexes, len(tags))[:len(tags)]
 		for i, tag := range tags {
