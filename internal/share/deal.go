@@ -75,7 +75,7 @@ func deal(ctx context.Context, saved *lockstep.Saved, inputs []Input) (dealt, er
 				tables[i] = description{Name: in.Name, Refusal: refusal.Error()}
 				return nil
 			}
-			for rank, share := range runOf(t).divide(saved.Ranks) {
+			for rank, share := range runOf(t).divide(saved.Ranks, true) {
 				runs[rank][i] = share
 			}
 			tables[i] = describe(in.Name, t)
@@ -219,10 +219,14 @@ func runOf(t *table.Table) (all run) {
 	return all
 }
 
-// divide cuts r into n runs of about equal bytes, some of which may be empty.
-func (r run) divide(n int) []run {
+// divide cuts r into n runs of about equal bytes, some of which may be empty. If r is a whole table, no plain gzip file is cut.
+func (r run) divide(n int, isTable bool) []run {
 	offsets, runs := split.NewOffsets(r.Groups), make([]run, n)
-	for i, span := range offsets.Divide(offsets.All(), n, split.Slack) {
+	spans := offsets.Divide(offsets.All(), n, split.Slack)
+	if isTable {
+		spans = plan.KeepSequential(r.Pieces, spans)
+	}
+	for i, span := range spans {
 		if span.Rows() > 0 {
 			runs[i] = r.slice(offsets, span)
 		}

@@ -124,7 +124,7 @@ func (d *description) chooseUnits(ctx context.Context, r *lockstep.Round, own ru
 			ruledOut[field] = nanos
 		}
 	}
-	for queue, left := own.divide(searchedSlices), searchedSlices*searchedValues; len(queue) > 0 && left > 0; queue = queue[1:] {
+	for queue, left := own.divide(searchedSlices, false), searchedSlices*searchedValues; len(queue) > 0 && left > 0; queue = queue[1:] {
 		var rows, values int
 		reader, err := d.open(q, queue[0].Pieces, int(r.Memory()))
 		if err == nil {

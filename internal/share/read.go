@@ -74,7 +74,7 @@ func (h *holdings) find(name string) int {
 // part returns the rows of a table that a query chooses.
 func (h *holdings) part(table int, q Query) (pieces []scan.Piece) {
 	for i := table; i < len(h.runs); i += len(h.tables) {
-		pieces = append(pieces, h.runs[i].divide(q.Parts)[q.Part].Pieces...)
+		pieces = append(pieces, h.runs[i].divide(q.Parts, false)[q.Part].Pieces...)
 	}
 	return pieces
 }

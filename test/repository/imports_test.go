@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"internal/data/table"},
 	{"internal/data/listing", "internal/data/annotation"},
 	{"internal/data/hive", "internal/data/fit", "internal/data/arrow", "internal/data/huge"},
-	{"internal/data/parquet"},
+	{"internal/data/parquet", "internal/data/text"},
 	{"internal/data/columnar", "internal/data/rare", "internal/data/julian"},
 	{"lab"},
 	{"internal/lab"},

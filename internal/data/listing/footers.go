@@ -14,7 +14,7 @@ import (
 	"lockstep/internal/data/parquet"
 )
 
-// Checked are the Parquet files of a listing, which are the table's committed ones.
+// Checked are the files of a listing, which are the table's committed ones.
 type Checked struct {
 	Files   []File
 	Footers []*parquet.File // by file
@@ -47,7 +47,7 @@ func (l *Listing) Check(ctx context.Context, s *Stores, listed []File) (Checked,
 	skipped = append(skipped, l.Skipped...)
 	footers = slices.DeleteFunc(footers, func(f *parquet.File) bool { return f == nil })
 	if len(files) == 0 && l.Source.Declared() == "" {
-		return Checked{}, noParquet(l.Source.String(), skipped)
+		return Checked{}, noFiles(l.Source.String())
 	}
 	if err := cmp.Or(checkDistinct(files), checkFiles(files, footers), committed.check(files, footers), l.setDeleted(files, footers)); err != nil {
 		return Checked{}, err
@@ -70,6 +70,9 @@ func checkDistinct(files []File) error {
 
 // readFooters returns each file's footer, or nil if it is not Parquet.
 func (l *Listing) readFooters(ctx context.Context, s *Stores, files []File) ([]*parquet.File, error) {
+	if l.Text != nil {
+		return slices.Repeat([]*parquet.File{blankFooter}, len(files)), nil
+	}
 	footers := make([]*parquet.File, len(files))
 	var series parquet.Series
 	// All that are under way are refused if the store's limit is reached, so no more are than it takes to be quick.
@@ -88,21 +91,44 @@ func (l *Listing) readFooters(ctx context.Context, s *Stores, files []File) ([]*
 	return footers, errors.Join(reads.Wait(), ctx.Err())
 }
 
-func (f File) isMeantAsParquet() bool {
-	return f.named || slices.Contains([]string{".parquet", ".parq", ".pq"}, strings.ToLower(path.Ext(f.URL)))
+func (f File) isMeantAsParquet() bool { return f.named || f.hasParquetSuffix() }
+
+func (f File) hasParquetSuffix() bool {
+	return slices.Contains([]string{".parquet", ".parq", ".pq"}, strings.ToLower(path.Ext(f.URL)))
 }
 
 // SkipOthers sets aside the files that are plainly not Parquet by both name and content, such as a log, so
 // that a change of theirs is none of the table's. Names without a suffix are left to Check: whole tables have them.
 func (l *Listing) SkipOthers(ctx context.Context) error {
+	isPlain := func(f File) bool { return l.Text != nil || f.isMeantAsParquet() || path.Ext(f.URL) == "" }
+	others, err := areOthers(ctx, slices.DeleteFunc(slices.Clone(l.Files), isPlain))
+	if err != nil {
+		return err
+	}
+	files := make([]File, 0, len(l.Files))
+	var skipped []Skipped
+	for _, f := range l.Files {
+		isOther := false
+		if !isPlain(f) {
+			isOther, others = others[0], others[1:]
+		}
+		if isOther {
+			skipped = append(skipped, Skipped{f.URL, 1, NotParquet})
+		} else {
+			files = append(files, f)
+		}
+	}
+	l.Files, l.Skipped = files, append(skipped, l.Skipped...)
+	return nil
+}
+
+// areOthers reports of each file whether it neither begins nor ends as Parquet does.
+func areOthers(ctx context.Context, files []File) ([]bool, error) {
 	var s Stores
-	others := make([]bool, len(l.Files))
+	others := make([]bool, len(files))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(RequestsAtOnce)
-	for i, f := range l.Files {
-		if f.isMeantAsParquet() || path.Ext(f.URL) == "" {
-			continue
-		}
+	for i, f := range files {
 		reads.Go(func() error {
 			holder, object, err := s.Object(ctx, f)
 			if err != nil {
@@ -117,27 +143,14 @@ func (l *Listing) SkipOthers(ctx context.Context) error {
 			return nil
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		return err
-	}
-	files := make([]File, 0, len(l.Files))
-	var skipped []Skipped
-	for i, f := range l.Files {
-		if others[i] {
-			skipped = append(skipped, Skipped{f.URL, 1, NotParquet})
-		} else {
-			files = append(files, f)
-		}
-	}
-	l.Files, l.Skipped = files, append(skipped, l.Skipped...)
-	return nil
+	return others, reads.Wait()
 }
 
-// CheckFewOthers is for a listing that may be no table at all. It spares Check from opening thousands of images or CSV files.
+// CheckFewOthers is for a listing that may be no table at all. It spares Check from opening thousands of images.
 func (l *Listing) CheckFewOthers(ctx context.Context) error {
 	const many, sample = 1000, 16
 	others := slices.DeleteFunc(slices.Clone(l.Files), File.isMeantAsParquet)
-	if len(others) <= many {
+	if len(others) <= many || l.Text != nil {
 		return nil
 	}
 	footers, err := l.readFooters(ctx, new(Stores), others[:sample])
@@ -160,7 +173,7 @@ func readFooter(ctx context.Context, s *Stores, series *parquet.Series, f File) 
 		return footer, unreadable
 	}
 	if f.isMeantAsParquet() {
-		return nil, cmp.Or(refuseText(f.URL), unreadable)
+		return nil, notParquet(f, unreadable)
 	}
 	resembles, err := parquet.Resembles(ctx, holder, object)
 	if resembles {

@@ -112,10 +112,14 @@ func checkFiles(files []File, footers []*parquet.File) error {
 			isCopy = temporaryName.MatchString(name) || claims && extends && footers != nil
 		}
 		if isCopy {
-			return fmt.Errorf("%s is named like a copy that is unfinished or left over: finish the copy, remove it, or name the table's files by a glob or in an @FILE", f.URL)
+			return leftOver(f)
 		}
 	}
 	return nil
+}
+
+func leftOver(f File) error {
+	return fmt.Errorf("%s is named like a copy that is unfinished or left over: finish the copy, remove it, or name the table's files by a glob or in an @FILE", f.URL)
 }
 
 func cutLast(s, separator string) (before, after string, found bool) {

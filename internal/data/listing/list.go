@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/text"
 	"lockstep/store"
 )
 
@@ -32,7 +33,7 @@ const RequestsAtOnce = 256
 
 // Source names a table.
 type Source struct {
-	// URL is a directory, one file, an s3:// prefix or a glob.
+	// URL is a directory, one file, an s3:// prefix or a glob. Options for text may follow it, or a URL of the List.
 	URL string
 	// List takes the place of URL. Each line is a URL, and then a tab and
 	// name=value for each partition column, and perhaps deletedMark. The first may be that of ColumnsMark or SchemaMark.
@@ -62,6 +63,8 @@ type File struct {
 	Section *Section `json:"section,omitempty"`
 	// Deleted are the rows that its line in a list takes away. Check sets it.
 	Deleted *parquet.Deletions `json:"deleted,omitempty"`
+	// Text is nil unless it is text. Package table sets it.
+	Text *text.Layout `json:"text,omitempty"`
 	// LargeFooter says that a worker has no room for many such footers, so none is read ahead or kept for long.
 	LargeFooter bool `json:"large_footer,omitempty"`
 
@@ -105,6 +108,8 @@ type Listing struct {
 	// Files are sorted by URL. Check may yet find that some are not Parquet.
 	Files   []File
 	Skipped []Skipped
+	// Text is nil unless the table is text, and then has what its name says of that.
+	Text *text.Options
 	// Declaration is what the list's line of ColumnsMark says, if it has one.
 	Declaration Declaration
 	// Above are the name=value directories that the root ends in. They are not in Files.
@@ -126,6 +131,16 @@ func List(ctx context.Context, source Source) (*Listing, error) { return new(Fin
 
 // List is the function of that name.
 func (f *Finder) List(ctx context.Context, source Source) (*Listing, error) {
+	plain, options := source.cutOptions()
+	l, err := f.list(ctx, plain)
+	if err != nil {
+		return nil, err
+	}
+	l.Source = source
+	return l, l.chooseText(ctx, options)
+}
+
+func (f *Finder) list(ctx context.Context, source Source) (*Listing, error) {
 	if source.String() == "" {
 		return nil, errors.New("a table has no name and no list of files: give its URL, or at least one file")
 	}
@@ -134,7 +149,6 @@ func (f *Finder) List(ctx context.Context, source Source) (*Listing, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.Source = source
 		if l.isGlob {
 			l.addPartitions(nil)
 		}
@@ -161,7 +175,7 @@ func (f *Finder) List(ctx context.Context, source Source) (*Listing, error) {
 	if err := lookups.Wait(); err != nil {
 		return nil, err
 	}
-	l := &Listing{Source: source, Declaration: declared, deleted: deleted}
+	l := &Listing{Declaration: declared, deleted: deleted}
 	for _, part := range parts {
 		l.Files, l.Skipped = append(l.Files, part.Files...), append(l.Skipped, part.Skipped...)
 		l.searches, l.marked = append(l.searches, part.searches...), append(l.marked, part.marked...)
@@ -300,7 +314,7 @@ func (f *Finder) find(ctx context.Context, url string) (*Listing, error) {
 }
 
 func noFiles(table string) error {
-	return fmt.Errorf("%s does not exist or holds no Parquet files", table)
+	return fmt.Errorf("%s does not exist or holds no Parquet files, and none that is named like a table of text", table)
 }
 
 // findFile returns nil unless url names one file.

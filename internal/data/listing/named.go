@@ -6,20 +6,22 @@ import (
 	"os"
 	"strings"
 
+	"lockstep/internal/data/text"
 	"lockstep/store"
 )
 
 // Named returns the table that a user names by a URL, which may be a glob, or as @FILE. It reads
 // that file, and makes all paths absolute, so the result means the same in any process.
-func Named(text string) (Source, error) {
-	path, isList := strings.CutPrefix(text, "@")
+func Named(name string) (Source, error) {
+	path, isList := strings.CutPrefix(name, "@")
 	if !isList {
-		return Source{URL: store.AbsoluteGlob(text)}, nil
+		return Source{URL: store.AbsoluteGlob(name)}, nil
 	}
+	path, options := text.CutOptions(path)
 	lines, err := readList(path)
 	for i, line := range lines {
 		if url, _, _ := strings.Cut(line, "\t"); url != ColumnsMark && url != SchemaMark {
-			lines[i] = store.AbsoluteGlob(url) + line[len(url):]
+			lines[i], options = store.AbsoluteGlob(url)+options+line[len(url):], ""
 		}
 	}
 	return Source{List: lines}, err

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/data/parquet"
 	"lockstep/store"
@@ -24,6 +25,9 @@ type Pin struct {
 // pinWeakFiles gives a Pin to the files that need one, and keeps their footers for Check.
 func (l *Listing) pinWeakFiles(ctx context.Context, s *Stores) error {
 	weak := slices.DeleteFunc(slices.Clone(l.Files), func(f File) bool { return !store.Object{Version: f.Version}.HasWeakVersion() })
+	if l.Text != nil {
+		return l.pinText(ctx, s)
+	}
 	footers, err := l.readFooters(ctx, s, weak)
 	if err != nil {
 		return err
@@ -38,6 +42,28 @@ func (l *Listing) pinWeakFiles(ctx context.Context, s *Stores) error {
 		}
 	}
 	return nil
+}
+
+// pinText pins each such file of a table of text by the bytes at which a footer would be.
+func (l *Listing) pinText(ctx context.Context, s *Stores) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(RequestsAtOnce)
+	for i, f := range l.Files {
+		length := min(parquet.FooterOffset(f.Size, 0), parquet.FooterEnd)
+		if length <= 0 || !(store.Object{Version: f.Version}).HasWeakVersion() {
+			continue
+		}
+		reads.Go(func() error {
+			end := make([]byte, length)
+			holder, object, err := s.Object(ctx, f)
+			if err == nil {
+				err = holder.ReadAt(ctx, object, end, parquet.FooterOffset(f.Size, length))
+			}
+			l.Files[i].Pin = &Pin{length, xxh3.Hash(end), xxh3.Hash(end)}
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 // pinned stands before the store for one file, and looks at the end of its footer after every read.

@@ -44,6 +44,7 @@ func (s Source) Reaches(out string) (reaches []Reach) {
 			}
 		})
 	}
+	s, _ = s.cutOptions()
 	_, lines := s.parts()
 	if len(lines) == 0 && s.URL != "" { // List refuses a table with no name.
 		lines = []string{s.URL}

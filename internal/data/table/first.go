@@ -2,6 +2,10 @@ package table
 
 // KeepFirst leaves out the row groups that come after so many rows.
 func (t *Table) KeepFirst(rows int64) {
+	if t.IsText() {
+		t.keepFirstText(rows)
+		return
+	}
 	for i, f := range t.Files {
 		t.Files[i].Groups = nil
 		for _, g := range f.Groups {

@@ -25,6 +25,11 @@ func (t *Table) Clustered(field int) bool {
 
 // RowBytes returns the mean size of some flat fields in a row, in memory and in the files.
 func (t *Table) RowBytes(fields []int) (inMemory, stored float64) {
+	if t.IsText() {
+		const usualPacking = 3 // in the Parquet that is made of it
+		inMemory = t.textBytes(t.Schema.LeavesOf(fields))
+		return inMemory, inMemory / usualPacking
+	}
 	rows := float64(max(t.Rows, 1))
 	for _, field := range fields {
 		for _, c := range t.chunks(field, enoughChunks) {

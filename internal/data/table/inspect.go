@@ -1,7 +1,7 @@
 // Package table makes one table of the files of a listing: which columns it has, and how each file's rows become its rows.
 // A column is never left out silently: it is read, or a job that needs it is refused.
 //
-//	Inspect  the table's schema, rows and annotations, from its files' footers
+//	Inspect  the table's schema, rows and annotations, from its files' footers, or from samples of text
 //	Prune    leaves out row groups, and Choose columns
 //	Peek     estimates for a plan, from some rows
 //	Opener   one file's rows, in the table's schema
@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/data/hive"
 	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/text"
 )
 
 // Table is what the footers of a table's files say.
@@ -29,7 +30,7 @@ type Table struct {
 	Columns []*annotation.Column
 	// Own has the partition columns as they were before MatchTypes gave them other types. It is nil if there are none.
 	Own *columnar.Schema
-	// Files are the Parquet files, in the order of their rows.
+	// Files are in the order of their rows.
 	Files   []DataFile
 	Skipped []listing.Skipped
 	// NotColumns are the name=value directories that the root ends in, unless the table has such a column.
@@ -47,6 +48,7 @@ type Table struct {
 	Sketched bool
 
 	guessed []string // the partition columns whose types follow from their values alone
+	text    *text.Table
 }
 
 // DataFile is a file of a table.
@@ -70,19 +72,21 @@ func inspect(ctx context.Context, l *listing.Listing, listed []listing.File) (*T
 		return nil, err
 	}
 	t, files, footers := &Table{Opener: opener, Source: l.Source, Skipped: checked.Skipped}, checked.Files, checked.Footers
-	if l.Source.Declared() != "" {
+	switch t.Files = make([]DataFile, 0, len(files)); {
+	case l.Text != nil:
+		err = t.inspectText(ctx, l, checked)
+	case l.Source.Declared() != "":
 		err = t.fitFiles(files, footers)
-	} else {
+	default:
 		err = t.uniteFiles(ctx, files, footers, l.Declaration)
 	}
 	if err != nil {
 		return nil, err
 	}
 
-	t.Files = make([]DataFile, 0, len(files))
-	for i, f := range files {
-		t.add(DataFile{f, footers[i].Without(f.Deleted).Groups, footers[i]})
-		opener.footers[f.URL] = &footer{file: footers[i]}
+	for i := 0; i < len(files) && !t.IsText(); i++ {
+		t.add(DataFile{files[i], footers[i].Without(files[i].Deleted).Groups, footers[i]})
+		opener.footers[files[i].URL] = &footer{file: footers[i]}
 	}
 	for _, p := range l.Above {
 		if t.Schema.Find(p.Name) < 0 {
@@ -170,6 +174,9 @@ func (t *Table) Choose(ctx context.Context, whole *columnar.Schema, fields []int
 	t.Columns, t.Bytes = nil, 0
 	for _, field := range fields {
 		t.Columns = append(t.Columns, all[field])
+	}
+	if t.IsText() {
+		return t.weighText()
 	}
 	return t.eachView(ctx, func(part *DataFile, v *parquet.View) {
 		part.Groups = slices.Clone(part.Groups)

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/data/huge"
 	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/text"
 	"lockstep/store"
 )
 
@@ -58,6 +59,7 @@ const ShareOfFooters = 8
 type footer struct {
 	mu   sync.Mutex
 	file *parquet.File
+	text *text.File // in its place
 }
 
 // Open reads a file's footer, unless it has lately. The view's rows are in the
@@ -259,7 +261,8 @@ func (t *Table) FitFooters(memory int64) (kept, opening int64) {
 	return LargeFooters(sizes, memory)
 }
 
-func (o *Opener) view(footer *parquet.File, f listing.File) (*parquet.View, error) {
+// constants returns a file's partition values, by field.
+func (o *Opener) constants(f listing.File) (map[int][]byte, error) {
 	schema, constants := o.whole, map[int][]byte{}
 	for _, p := range f.Partition {
 		field := schema.Find(p.Name)
@@ -268,11 +271,19 @@ func (o *Opener) view(footer *parquet.File, f listing.File) (*parquet.View, erro
 		}
 		constants[field], _ = encodeAs(p, &schema.Leaves[schema.Fields[field].First]) // Inspect has seen that it fits
 	}
+	return constants, nil
+}
+
+func (o *Opener) view(footer *parquet.File, f listing.File) (*parquet.View, error) {
+	constants, err := o.constants(f)
+	if err != nil {
+		return nil, err
+	}
 	own, err := o.renamed(footer)
 	if err != nil {
 		return nil, err
 	}
-	v, err := footer.ViewRenamed(own, schema, constants)
+	v, err := footer.ViewRenamed(own, o.whole, constants)
 	if err != nil {
 		return nil, err
 	}

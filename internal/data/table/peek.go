@@ -35,10 +35,12 @@ func (t *Table) Peek(ctx context.Context) error {
 	var reads errgroup.Group
 	for n, part := range chosen {
 		reads.Go(func() (err error) {
-			if views[n], err = t.openHead(ctx, part); err != nil {
-				return err
+			var b *columnar.Batch
+			if t.IsText() {
+				b, err = t.FirstRows(ctx, &part, part.Groups[0], t.wholeFields(), parquet.ReadOptions{BatchRows: peekedRows})
+			} else if views[n], err = t.openHead(ctx, part); err == nil {
+				b, err = firstRows(ctx, views[n], part)
 			}
-			b, err := firstRows(ctx, views[n], part)
 			if err == nil {
 				sizes[n], columns[n], unique[n] = medianRow(b), sortedBy(t.Schema, b), t.uniqueStrings(b)
 			}
@@ -60,6 +62,15 @@ func (t *Table) Peek(ctx context.Context) error {
 	return nil
 }
 
+const peekedRows = 4096
+
+func (t *Table) wholeFields() (fields []int) {
+	for field := range t.Schema.Fields {
+		fields = append(fields, field)
+	}
+	return fields
+}
+
 // openHead opens a file. A first row group that firstRows would fetch whole is kept, so that stillUnique need not wait for it again.
 func (t *Table) openHead(ctx context.Context, f DataFile) (*parquet.View, error) {
 	const most = 9 << 20
@@ -70,9 +81,9 @@ func (t *Table) openHead(ctx context.Context, f DataFile) (*parquet.View, error)
 }
 
 func firstRows(ctx context.Context, v *parquet.View, f DataFile) (*columnar.Batch, error) {
-	const wanted, window = 4096, 8 << 20
+	const window = 8 << 20
 	from := f.Groups[0].First
-	reader := v.Read(ctx, from, min(v.File.Rows, from+wanted), parquet.ReadOptions{Window: window, Waste: window})
+	reader := v.Read(ctx, from, min(v.File.Rows, from+peekedRows), parquet.ReadOptions{Window: window, Waste: window})
 	defer reader.Close()
 	b := columnar.NewBatch(v.Schema)
 	return b, reader.Next(b)

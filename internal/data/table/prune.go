@@ -10,6 +10,9 @@ import (
 
 // Prune leaves out row groups. MayPass says of each one of a file whether it stays.
 func (t *Table) Prune(ctx context.Context, mayPass func(*parquet.View) []bool) error {
+	if t.IsText() {
+		return nil
+	}
 	return t.eachView(ctx, func(f *DataFile, v *parquet.View) {
 		all := f.Groups
 		f.Groups = nil

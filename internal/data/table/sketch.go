@@ -13,7 +13,7 @@ const sketchFiles = 256
 // Sketch is Inspect for an estimate. Of very many files it reads only some, and repeats each in place of its neighbours.
 // So its rows are not the table's, it may lack columns, and it lets pass much that Inspect refuses.
 func Sketch(ctx context.Context, l *listing.Listing) (*Table, error) {
-	if len(l.Files) <= 2*sketchFiles {
+	if len(l.Files) <= 2*sketchFiles || l.Text != nil {
 		return Inspect(ctx, l)
 	}
 	// A file is drawn by its size, or by the cost of its request.

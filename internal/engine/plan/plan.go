@@ -23,6 +23,8 @@ type Query struct {
 type Table struct {
 	URL  string
 	Rows int64
+	// Estimated says that Rows counts the positions of text. A morsel then has more or fewer rows than positions, and may have none.
+	Estimated bool `json:",omitempty"`
 	// RowBytes estimates the memory for what is read of a row.
 	RowBytes float64
 	// Schema is the whole table's, with NULL allowed in the fields that the query pads.

@@ -155,6 +155,8 @@ type inputNote struct {
 	Skipped int    `json:"files_skipped"`
 	Rows    int64  `json:"rows"`
 	Pruned  int64  `json:"rows_pruned,omitempty"`
+	// Estimated says that those are only about so many, since the table is text.
+	Estimated bool `json:"rows_estimated,omitempty"`
 	// NotColumns are name=value directories that the table's root ends in.
 	NotColumns []string `json:"not_columns,omitempty"`
 }
@@ -178,7 +180,7 @@ func inputNotes(tables []*Table) map[string]any {
 			continue
 		}
 		t := scanned.in
-		in := inputNote{Table: scanned.name, Source: t.Source.String(), Read: len(t.Files), Rows: t.Rows + t.Pruned, Pruned: t.Pruned, NotColumns: t.NotColumns}
+		in := inputNote{Table: scanned.name, Source: t.Source.String(), Read: len(t.Files), Rows: t.Rows + t.Pruned, Pruned: t.Pruned, Estimated: t.IsText(), NotColumns: t.NotColumns}
 		for n, s := range t.Skipped {
 			in.Skipped += s.Files
 			if n < listedSkips {

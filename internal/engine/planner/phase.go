@@ -88,7 +88,7 @@ func (p *step) mustRead() bool {
 		side = skew.Build
 	}
 	pipe, _, _ := p.keyed(side)
-	return p.Sides[side].Rows > 0 && (p.unpaired(side).Unmatched || p.spec.Tally[side].Unmatched && (!isBare(pipe) || pipe.Scan.Where != ""))
+	return p.Sides[side].Rows > 0 && (p.unpaired(side).Unmatched || p.spec.Tally[side].Unmatched && (!p.countsRows(side, pipe) || pipe.Scan.Where != ""))
 }
 
 // label names the round last planned.

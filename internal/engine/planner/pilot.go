@@ -84,7 +84,7 @@ func (t *Table) pilot(ctx context.Context, s *plan.Scan, fields []int, against [
 }
 
 func readKeys(ctx context.Context, s *scan.Table, c *catalog, spans []split.Span) *scan.Scan {
-	return scan.Keys(ctx, s.Inputs(c.pieces(spans...)), s.Format.Needs(), parquet.ReadOptions{Window: 4 * plan.MiB, Waste: 2 * plan.MiB})
+	return scan.Keys(ctx, s.Inputs(plan.Sampled(c.pieces(spans...))), s.Format.Needs(), parquet.ReadOptions{Window: 4 * plan.MiB, Waste: 2 * plan.MiB})
 }
 
 // drawPilot draws scale times the usual windows.
@@ -154,7 +154,7 @@ func (s pilotSample) ofPart(parts int) pilotSample {
 
 // PilotPieces returns the rows that a pilot sample is drawn from.
 func (t *Table) PilotPieces() []plan.Piece {
-	return t.Catalog.pieces(pilotSpans(t.Catalog.Groups, 1)...)
+	return plan.Sampled(t.Catalog.pieces(pilotSpans(t.Catalog.Groups, 1)...))
 }
 
 // pilotSpans returns the first rows of row groups that are spread over a table.

@@ -24,7 +24,7 @@ func (t *sideTable) Splits(ranks int) []split.Span {
 		const unevenBytes = 16 * plan.MiB
 		slack = max(slack, unevenBytes*float64(ranks)/max(rows.Bytes(rows.All()), 1))
 	}
-	return rows.Divide(rows.All(), ranks, slack)
+	return plan.KeepSequential(t.table.Catalog.Files, rows.Divide(rows.All(), ranks, slack))
 }
 
 // mostLarger times a share is the largest file that a rank is given whole.

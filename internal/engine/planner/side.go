@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 )
 
 // A sideTable is the build or the probe table of a step, with the operators after its scan. That of a step which lacks one has no rows. It is a schedule.Source.
@@ -58,6 +59,11 @@ func (t *Table) packing() float64 { return min(t.Stored/max(t.RowBytes, 1), 1) }
 
 // isBare reports whether a pipe gives each row that it reads, if only as rejected.
 func isBare(p *flow.Pipe) bool { return p != nil && len(p.Operators) == 0 && p.Scan.Filter == nil }
+
+// countsRows reports whether the rows that a side's pipe gives are known beforehand.
+func (p *step) countsRows(side skew.Side, pipe *flow.Pipe) bool {
+	return isBare(pipe) && !p.tables[side].Estimated
+}
 
 // scannedFields returns the fields of its scan that a pipe gives as some of its own, or nil if any is no such field.
 func scannedFields(pipe *flow.Pipe, fields []int) (scanned []int) {

@@ -178,7 +178,7 @@ func (p *step) begin(expected *cardinality.Estimate) {
 		p.Held = min(p.Held, ranks*build.Pilot.mostDistinct(float64(build.Rows)/ranks))
 	}
 	decides := s.Load != nil || s.Tally[skew.Build].Any()
-	p.Progress.Shape = schedule.Shape{NoDeciding: !decides, Uncounted: [2]bool{!p.joins() || !decides || !isBare(s.Build), !p.joins() || !isBare(s.Probe)}}
+	p.Progress.Shape = schedule.Shape{NoDeciding: !decides, Uncounted: [2]bool{!p.joins() || !decides || !p.countsRows(skew.Build, s.Build), !p.joins() || !p.countsRows(skew.Probe, s.Probe)}}
 	p.attend()
 	if p.NeedsSampling = p.canSample(); p.seesKeys() {
 		probe.Pilot.Hot = probe.Pilot.hot(p.saved.Ranks, probe.Rows)

@@ -53,7 +53,7 @@ func sampledParts(pieces []scan.Piece, small bool, seed uint64) ([]scan.Piece, f
 		start := from + i*slot + random.Int64N(slot-WindowRows)
 		for _, p := range pieces {
 			p.From, p.To = max(p.From, start), min(p.To, start+WindowRows)
-			if p.Rows() > 0 {
+			if p.Rows() > 0 && !p.Text.IsFar(p.From-p.Base) {
 				parts = append(parts, p)
 			}
 		}

@@ -47,13 +47,10 @@ func survey(ctx context.Context, tables map[string]*table.Table, scans []*optimi
 		}
 		s.Sample = make([]*columnar.Batch, len(groups))
 		for i, g := range groups {
-			windows = append(windows, func(ctx context.Context) error {
-				view, rows := g.view.Select(s.Sampled...), sampleRows/len(groups)
-				reader := view.Read(ctx, g.First, g.First+min(g.Rows, int64(rows)),
-					parquet.ReadOptions{BatchRows: rows, BatchBytes: sampleBytes / len(scans) / len(groups), Window: plan.MiB})
-				defer reader.Close()
-				s.Sample[i] = columnar.NewBatch(view.Schema)
-				return reader.Next(s.Sample[i])
+			windows = append(windows, func(ctx context.Context) (err error) {
+				s.Sample[i], err = t.FirstRows(ctx, g.file, g.Group, s.Sampled,
+					parquet.ReadOptions{BatchRows: sampleRows / len(groups), BatchBytes: sampleBytes / len(scans) / len(groups), Window: plan.MiB})
+				return err
 			})
 		}
 	}
@@ -78,34 +75,39 @@ func prune(ctx context.Context, t *table.Table, filter *expr.Expr) error {
 
 type rowGroup struct {
 	parquet.Group
-	view *parquet.View
+	file  *table.DataFile
+	weigh func(field int) int64
 }
 
 // spread returns the row groups that have the middle rows of some equal parts of a table.
 func spread(ctx context.Context, t *table.Table) (groups []rowGroup, _ error) {
 	middlesBefore := func(row int64) int64 { return (2*sampleGroups*row + t.Rows) / (2 * t.Rows) }
 	var row int64
-	for _, f := range t.Files {
+	for i, f := range t.Files {
 		for _, g := range f.Groups {
-			if row += g.Rows; middlesBefore(row) == middlesBefore(row-g.Rows) {
+			if row += g.Rows; middlesBefore(row) == middlesBefore(row-g.Rows) && !isFirstOfGzip(f, g, groups) || f.Text.IsFar(g.First) {
 				continue
 			}
-			view, err := t.Open(ctx, f.File)
+			weigh, err := t.Weigher(ctx, &t.Files[i], g)
 			if err != nil {
 				return nil, err
 			}
-			groups = append(groups, rowGroup{g, view})
+			groups = append(groups, rowGroup{g, &t.Files[i], weigh})
 		}
 	}
 	return groups, nil
+}
+
+// isFirstOfGzip picks the groups that stand in for those which take long to reach.
+func isFirstOfGzip(f table.DataFile, g parquet.Group, picked []rowGroup) bool {
+	return f.Text.Sequential() && g.First == 0 && len(picked) < sampleGroups
 }
 
 func fieldBytes(groups []rowGroup) func(field int) float64 {
 	return func(field int) float64 {
 		var rows, bytes int64
 		for _, g := range groups {
-			_, size := g.view.Select(field).Weigh(&g.Group)
-			rows, bytes = rows+g.Rows, bytes+size
+			rows, bytes = rows+g.Rows, bytes+g.weigh(field)
 		}
 		if bytes == 0 { // A partition column is in no file.
 			return 8

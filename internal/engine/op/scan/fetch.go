@@ -12,6 +12,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
+	"lockstep/internal/data/text"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op/compute"
@@ -59,7 +60,7 @@ type Input struct {
 // Inputs returns the inputs for some pieces. Those that have Bytes must be added to a Fetcher.
 func (t *Table) Inputs(pieces []Piece) (inputs []*Input) {
 	for _, p := range pieces {
-		if len(t.Members) > 0 { // The other members lie between them.
+		if len(t.Members) > 0 || p.Text != nil { // The other members lie between them, and text is fetched as it is read.
 			p.Offset, p.Bytes = 0, 0
 		}
 		in := &Input{Piece: p, table: t, ready: make(chan struct{})}
@@ -70,6 +71,10 @@ func (t *Table) Inputs(pieces []Piece) (inputs []*Input) {
 }
 
 func (in *Input) open(ctx context.Context) (*parquet.View, error) {
+	if in.Text != nil {
+		_, err := in.table.OpenText(ctx, in.File)
+		return nil, err
+	}
 	if in.Bytes == 0 {
 		return in.table.Open(ctx, in.File)
 	}
@@ -238,8 +243,11 @@ func (f *Fetcher) fetch(run []*Input) {
 
 // markFatal makes an error in reading input end the job, if another worker would meet it too.
 func markFatal(ctx context.Context, err error, url string) error {
+	invalid, isInvalid := errors.AsType[*text.Error](err)
 	switch corrupt, isCorrupt := errors.AsType[*parquet.CorruptError](err); {
 	case ctx.Err() != nil:
+	case isInvalid:
+		return lockstep.Fatal(invalid)
 	case isCorrupt:
 		return lockstep.Fatal(corrupt)
 	case errors.Is(err, parquet.ErrLargePages):

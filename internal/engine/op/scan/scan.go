@@ -49,7 +49,7 @@ type Segment struct {
 	Done, Previous chan struct{}
 
 	files  []filePart
-	reader *parquet.ViewReader // of the first
+	reader reader // of the first
 }
 
 // Start starts a scan, which the caller must close.
@@ -80,6 +80,12 @@ func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) (err error)
 			if later.Bytes == 0 && !later.LargeFooter {
 				sc.running.Go(func() { _, _ = later.open(ctx) }) // An error comes up again when it is due.
 			}
+		}
+		if in.Text != nil {
+			if err := out.addText(ctx, in, o); err != nil {
+				return err
+			}
+			continue
 		}
 		view, err := in.open(ctx)
 		if err != nil {

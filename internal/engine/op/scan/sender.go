@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/split"
 )
@@ -21,23 +22,34 @@ type sender struct {
 type filePart struct {
 	url  string
 	end  int64
-	read func() *parquet.ViewReader
+	read func() reader
+}
+
+// A reader gives batch after batch of one file.
+type reader interface {
+	Next(*columnar.Batch) error
+	Close()
 }
 
 // add takes some rows of an input.
 func (s *sender) add(ctx context.Context, in *Input, view *parquet.View, span split.Span, o Options) error {
+	read := func() reader { return view.Read(ctx, span.From-in.Base, span.To-in.Base, o.ReadOptions) }
+	return s.addPart(ctx, in, span, in.Size, read, o)
+}
+
+// addPart takes rows that hold so many bytes if their file is tiny.
+func (s *sender) addPart(ctx context.Context, in *Input, span split.Span, bytes int64, read func() reader, o Options) error {
 	// A segment becomes a row group of the output, so tiny files share one. Each holds its footer meanwhile.
 	const mostFiles = 256
-	own := split.Span{From: span.From - in.Base, To: span.To - in.Base}
-	file := filePart{in.URL, span.To, func() *parquet.ViewReader { return view.Read(ctx, own.From, own.To, o.ReadOptions) }}
+	file := filePart{in.URL, span.To, read}
 	if open := s.open; open != nil && in.IsTiny() && open.To == span.From && s.bytes < int64(o.SegmentBytes) && len(open.files) < mostFiles {
-		open.To, open.files, s.bytes = span.To, append(open.files, file), s.bytes+in.Size
+		open.To, open.files, s.bytes = span.To, append(open.files, file), s.bytes+bytes
 		return nil
 	}
 	if err := s.flush(ctx); err != nil {
 		return err
 	}
-	s.open, s.bytes = &Segment{Span: span, files: []filePart{file}, reader: file.read()}, in.Size
+	s.open, s.bytes = &Segment{Span: span, files: []filePart{file}, reader: file.read()}, bytes
 	if in.IsTiny() {
 		return nil
 	}

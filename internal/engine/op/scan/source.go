@@ -168,6 +168,7 @@ func (r *rows) plan(want op.Want, consumers int) (all reading, fields []int) {
 func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error {
 	r.reading.RLock()
 	defer r.reading.RUnlock()
+	finish := byPositions(&want, r.inputs)
 	all, fields := r.plan(want, len(to))
 	limits, batches := &r.source.Limits, &r.source.batches
 	options := limits.forRows(want, len(to))
@@ -187,6 +188,9 @@ func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error 
 		}
 		return all.scan.EachSegment(func(s *Segment) error { return one.segment(ctx, s) })
 	})
+	if err == nil {
+		finish()
+	}
 	if err == nil && !want.Last {
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -1,0 +1,175 @@
+package text
+
+import (
+	"bytes"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+)
+
+// delimited is the parser of rows that have a cell for each column. It finds the cells of some rows, and then fills one column after another.
+type delimited struct {
+	*Syntax
+	columns []*column
+	// cellOf has the cell of each column, or -1 if the file lacks it.
+	cellOf []int
+	cells  []extent
+}
+
+func newDelimited(f *File, fields []*column) parser {
+	d, places := &delimited{Syntax: &f.Syntax, columns: wanted(fields)}, make(map[string]int, len(f.names))
+	for cell, name := range f.names {
+		places[columnar.LowerName(name)] = cell + 1
+	}
+	for _, c := range d.columns {
+		d.cellOf = append(d.cellOf, places[columnar.LowerName(c.name)]-1)
+	}
+	return d
+}
+
+func (d *delimited) parse(text []byte, rows []extent) (err error) {
+	if d.cells, err = d.splitAll(d.cells[:0], text, rows); err != nil {
+		return err
+	}
+	for i, c := range d.columns {
+		switch cell := d.cellOf[i]; {
+		case cell < 0:
+			for range rows {
+				c.null(0)
+			}
+		case c.scalar == nil:
+			d.addStrings(c.out, text, d.cells[cell:], rows)
+		default:
+			err = d.addScalars(c, text, d.cells[cell:], len(rows))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Syntax) isNull(cell []byte) bool { return len(cell) == 0 || string(cell) == s.Null }
+
+// addStrings takes the first of each row's cells.
+func (d *delimited) addStrings(out *columnar.Column, text []byte, cells, rows []extent) {
+	levels, offsets, at := mem.Extend(&out.Def, len(rows)), mem.Extend(&out.Offsets, len(rows)), len(out.Data)
+	data := mem.Grow(out.Data, int(rows[len(rows)-1].to-rows[0].from)+mem.ShortValue)
+	data = data[:cap(data)]
+	for i := range levels {
+		cell := cells[i*d.Width]
+		if levels[i] = 0; !d.isNull(cell.of(text)) {
+			mem.CopyValue(data[at:], text[cell.from:], int(cell.to-cell.from))
+			levels[i], at = 1, at+int(cell.to-cell.from)
+		}
+		offsets[i] = at
+	}
+	out.Data = data[:at]
+}
+
+func (d *delimited) addScalars(c *column, text []byte, cells []extent, rows int) error {
+	width := c.leaf.Width
+	levels, slots := mem.Extend(&c.out.Def, rows), mem.Extend(&c.out.Data, rows*width)
+	for i := range levels {
+		cell, slot := cells[i*d.Width], slots[i*width:][:width]
+		if value := cell.of(text); d.isNull(value) {
+			levels[i] = 0
+			clear(slot)
+		} else if levels[i] = 1; !c.scalar(slot, value) {
+			return placed(cell.from, c.misfit(value))
+		}
+	}
+	return nil
+}
+
+// splitAll appends the cells of some rows.
+func (s *Syntax) splitAll(cells []extent, text []byte, rows []extent) (_ []extent, err error) {
+	quoted := s.Quote != 0 && len(rows) > 0 && bytes.IndexByte(text[rows[0].from:rows[len(rows)-1].to], s.Quote) >= 0
+	for i := 0; i < len(rows) && err == nil; i++ {
+		cells, err = s.split(cells, text, rows[i], quoted && bytes.IndexByte(rows[i].of(text), s.Quote) >= 0)
+	}
+	return cells, err
+}
+
+// split appends the cells of a row, which must be as many as the file's Width. It may have a delimiter after the last.
+func (s *Syntax) split(cells []extent, text []byte, row extent, quoted bool) (_ []extent, err error) {
+	first := len(cells)
+	if quoted {
+		cells, err = s.splitQuoted(cells, text, row)
+	} else {
+		cells = splitAt(cells, text, row, s.Delimiter, s.Width+2)
+	}
+	n, last := len(cells)-first, len(cells)-1
+	switch {
+	case err != nil || n == s.Width:
+		return cells, err
+	case n == s.Width+1 && cells[last].from == row.to:
+		return cells[:last], nil
+	case n > s.Width:
+		return cells, flawAt(row.from, "the row has more cells than the %d of the others: %q", s.Width, brief(row.of(text)))
+	case text[row.from] == '#' && s.Comment == "":
+		return cells, flawAt(row.from, "the row has %d of %d cells: %q. If it is a comment, %s", n, s.Width, brief(row.of(text)), advise("comment=#"))
+	}
+	return cells, flawAt(row.from, "the row has %d of %d cells: %q", n, s.Width, brief(row.of(text)))
+}
+
+// splitAt appends the parts of a row between its delimiters. It may stop once there are so many.
+func splitAt(cells []extent, text []byte, row extent, delimiter byte, most int) []extent {
+	const ones, lows = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
+	from, at, pattern, limit := row.from, row.from, ones*uint64(delimiter), len(cells)+most
+	for ; at+8 <= row.to && len(cells) < limit; at += 8 {
+		word := little.Uint64(text[at:]) ^ pattern
+		for equal := ^((word&lows + lows) | word | lows); equal != 0; equal &= equal - 1 {
+			end := at + int32(bits.TrailingZeros64(equal)>>3)
+			cells, from = append(cells, extent{from, end}), end+1
+		}
+	}
+	for ; at < row.to && len(cells) < limit; at++ {
+		if text[at] == delimiter {
+			cells, from = append(cells, extent{from, at}), at+1
+		}
+	}
+	return append(cells, extent{from, row.to})
+}
+
+// readNames returns the names in the row that begins at an offset.
+func (c *cutter) readNames(at int) ([]string, error) {
+	row, _, err := c.line(at)
+	if err == nil && c.Quote != 0 {
+		var end int
+		end, err = c.quotedRowEnd(at, at, false)
+		row = c.trimmed(at, end)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := checkEncoding(c.text, row); err != nil {
+		return nil, err
+	}
+	line := bytes.Clone(row.of(c.text))
+	cells, err := c.split(nil, line, extent{0, int32(len(line))}, c.Quote != 0)
+	names := make([]string, len(cells))
+	for i, cell := range cells {
+		names[i] = string(cell.of(line))
+	}
+	return c.cellNames(trimmed(names)), placed(at, err)
+}
+
+// cellNames gives each cell a name of its own, as DuckDB does, from those that some have.
+func (s *Syntax) cellNames(given []string) []string {
+	names, taken, repeats := slices.Concat(given, make([]string, s.Width))[:s.Width], map[string]bool{}, map[string]int{}
+	for i, name := range names {
+		if name == "" {
+			name = fmt.Sprintf("column%0*d", len(fmt.Sprint(s.Width-1)), i)
+		}
+		for key := columnar.LowerName(name); taken[key]; key = columnar.LowerName(name) {
+			repeats[key]++
+			name = fmt.Sprintf("%s_%d", name, repeats[key])
+		}
+		names[i], taken[columnar.LowerName(name)] = name, true
+	}
+	return names
+}

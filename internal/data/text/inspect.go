@@ -1,0 +1,275 @@
+package text
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/data/columnar"
+)
+
+// A Table is what samples of some files show.
+type Table struct {
+	Schema *columnar.Schema
+	// Unreadable says, by its name, why a job must not read a field.
+	Unreadable map[string]error
+	Files      []*Summary
+	// LeafBytes has, by their names, the mean size of the leaves in a row of a batch. It may lack any.
+	LeafBytes map[string]float64
+}
+
+// A Summary is what is known of one file.
+type Summary struct {
+	*Layout
+	// RowText is the mean length of a row.
+	RowText float64
+	// Sure has positions before which the file is sure to have so many rows, in order.
+	Sure []Prefix
+
+	url   string
+	shape *shape
+}
+
+// A Prefix is the first Positions of a file, which have at least so many Rows.
+type Prefix struct{ Positions, Rows int64 }
+
+// An observer returns what some rows of one file show of its columns. It first gets those with which the file begins, and may then still move the layout's Header.
+type observer interface {
+	observe(text []byte, rows []extent) (*shape, error)
+}
+
+// The types go by as many of a file's first rows as DuckDB's do, and by some windows further on, since a sorted file has its odd values together.
+// Of many files only some are read so far.
+const (
+	sampleRows, sampleBytes = 20480, 16 << 20
+	windows, windowBytes    = 8, 32 << 10
+	deepFiles, filesAtOnce  = 16, 64
+)
+
+// Inspect reads the beginning of each file of a table. Their formats must mix.
+func Inspect(ctx context.Context, files []Stored, formats []Format, o *Options) (*Table, error) {
+	t := &Table{Files: make([]*Summary, len(files)), Unreadable: map[string]error{}, LeafBytes: map[string]float64{}}
+	errs := make([]error, len(files))
+	reads, reading := errgroup.WithContext(ctx)
+	reads.SetLimit(filesAtOnce)
+	for i := 0; i < len(files) && reading.Err() == nil; i++ {
+		isDeep := i*deepFiles/len(files) != (i+1)*deepFiles/len(files) || i == 0
+		reads.Go(func() error {
+			t.Files[i], errs[i] = summarize(ctx, files[i], formats[i], o, isDeep)
+			return errs[i]
+		})
+	}
+	if reads.Wait() != nil {
+		return nil, errs[slices.IndexFunc(errs, func(err error) bool { return err != nil })]
+	}
+	if err := errors.Join(ctx.Err(), t.declare(o)); err != nil {
+		return nil, err
+	}
+	return t, t.weigh(ctx, files)
+}
+
+// declare gives the table its Schema.
+func (t *Table) declare(o *Options) error {
+	if err := checkHeaders(t.Files); err != nil {
+		return err
+	}
+	all := newShape("")
+	for _, f := range t.Files {
+		all.unite(f.shape)
+		f.shape = nil
+	}
+	if err := all.state(o); err != nil {
+		return fmt.Errorf("%s: %w", t.Files[0].url, err)
+	}
+	d, v := columnar.Declared{Type: "struct"}, verdict{dates: o.dates, readings: map[string]Reading{}, unreadable: map[string]error{}}
+	for _, column := range all.children {
+		d.Fields = append(d.Fields, v.declare(column, column.name, column.name))
+	}
+	var err error
+	if t.Schema, _, err = d.Fit(nil); err != nil {
+		return fmt.Errorf("%s: %w", t.Files[0].url, err)
+	}
+	for name, why := range v.unreadable {
+		t.Unreadable[name] = fmt.Errorf("%s: %w", t.Files[0].url, why)
+	}
+	for _, f := range t.Files {
+		f.Readings = v.readings
+	}
+	return nil
+}
+
+// weigh finds the LeafBytes. What is not valid is for the job to find, and only if it reads that column.
+func (t *Table) weigh(ctx context.Context, files []Stored) error {
+	first := slices.IndexFunc(t.Files, func(f *Summary) bool { return f.Positions > 0 })
+	if first < 0 {
+		return nil
+	}
+	f, err := Open(ctx, files[first], t.Files[first].Layout)
+	if err != nil {
+		return err
+	}
+	c := f.cut(ctx, span{to: f.Object.Size, window: 2 * smallestRead})
+	c.in.sure = 0
+	scan := &Scan{ctx: ctx, options: ScanOptions{ChunkBytes: windowBytes}, cutter: c}
+	defer scan.Close()
+	chunk, err := scan.Next()
+	if err != nil {
+		return ctx.Err()
+	}
+	defer chunk.Close()
+	b := columnar.NewBatch(t.Schema)
+	if rows, err := chunk.Read(ctx, b, t.Schema, t.Schema.LeavesOf(nil), chunk.Rows(), sampleBytes); err == nil {
+		for i := range b.Columns {
+			t.LeafBytes[t.Schema.Leaves[i].Name()] = float64(b.Columns[i].RangeSize(0, rows)) / float64(rows)
+		}
+	}
+	return ctx.Err()
+}
+
+func summarize(ctx context.Context, s Stored, format Format, o *Options, isDeep bool) (_ *Summary, err error) {
+	f := &File{Stored: s, Layout: &Layout{Format: format, Syntax: Syntax{LineEnd: '\n', NamesAt: -1}}}
+	if f.Packing, err = packingOf(ctx, s); err != nil {
+		return nil, err
+	}
+	c := f.cut(ctx, span{to: s.Object.Size, window: 8 * lastStep})
+	defer c.close()
+	c.in.sure, c.passed = 0, []progress{}
+	summary := &Summary{Layout: f.Layout, url: s.URL}
+	seer, err := c.begin(o)
+	if err == nil {
+		err = summary.sample(c, seer, isDeep)
+	}
+	if err != nil || !isDeep || c.ended || f.Sequential() {
+		return summary, c.explain(ctx, 0, err)
+	}
+	return summary, summary.sampleWindows(ctx, f, seer, c.in.reached())
+}
+
+// begin reads what precedes the rows of any format.
+func (c *cutter) begin(o *Options) (observer, error) {
+	const byteOrderMark = "\ufeff"
+	if err := c.hold(firstStep); err != nil {
+		return nil, err
+	}
+	if bytes.HasPrefix(c.text, []byte(byteOrderMark)) {
+		c.at = len(byteOrderMark)
+	}
+	if at := bytes.IndexByte(c.text[:min(len(c.text), 1024)], 0); at >= 0 {
+		return nil, flawAt(at, "it has a zero byte, so it is binary or in UTF-16: save it as text in UTF-8")
+	}
+	if bytes.IndexByte(c.text, '\n') < 0 && bytes.IndexByte(c.text[:max(len(c.text)-1, 0)], '\r') >= 0 {
+		c.LineEnd = '\r'
+	}
+	c.Header = int64(c.at)
+	return grammars[c.Format].begin(c, c.Layout, o)
+}
+
+// sample shows the first rows to an observer, and estimates the file's from them.
+func (s *Summary) sample(c *cutter, seer observer, isDeep bool) (err error) {
+	mostBytes := map[bool]int{true: sampleBytes, false: windowBytes}[isDeep]
+	var rows []extent
+	var whole bool
+	for first := c.at; len(rows) <= sampleRows && (c.at-first < mostBytes || len(rows) < 2) && c.at-first < LongestRow && !whole; {
+		row, next, err := c.row(c.at)
+		if whole = err == io.EOF; err != nil && !whole {
+			return err
+		}
+		if c.at = next; !whole && c.isRow(row.of(c.text)) {
+			rows = append(rows, row)
+		}
+	}
+	if s.shape, err = seer.observe(c.text, rows); err != nil {
+		return err
+	}
+	rows = slices.DeleteFunc(rows, func(row extent) bool { return int64(row.from) < s.Header })
+	s.RowText = float64(int64(c.at)-s.Header) / float64(max(len(rows), 1))
+	s.Sample = int64(lastStep/max(s.RowText, 1)) + 1
+	s.estimate(c, rows, whole)
+	return nil
+}
+
+// estimate gives the file its positions, from the rows that a cutter has passed.
+func (s *Summary) estimate(c *cutter, rows []extent, whole bool) {
+	// A position is never more than a worker can take at once, however long the first rows are.
+	const mostStored = 256 << 10
+	size, last := c.Object.Size, c.passed[len(c.passed)-1]
+	if s.Body = s.Header; s.Packing != Plain {
+		s.Body = c.passed[sort.Search(len(c.passed)-1, func(i int) bool { return c.passed[i].text >= s.Header })].stored
+	}
+	if s.Positions = int64(len(rows)); whole {
+		s.Sure = []Prefix{{s.Positions, s.Positions}}
+		return
+	}
+	stored := last.stored
+	if s.Packing == Gzip { // One block may be all that was read.
+		stored = c.in.unpacker.(*gunzip).offset()
+	}
+	text := float64(last.text) * float64(size) / float64(stored)
+	s.Positions = max(int64((text-float64(s.Header))/s.RowText), s.Positions, size/mostStored+1)
+	for _, p := range c.passed {
+		n := sort.Search(len(rows), func(i int) bool { return int64(rows[i].from) > p.text })
+		if positions := int64(math.Ceil(float64(p.stored-s.Body)/float64(size-s.Body+1)*float64(s.Positions))) + 1; n > 0 && positions < s.Positions {
+			if k := len(s.Sure) - 1; k < 0 || int64(n) >= 2*s.Sure[k].Rows {
+				s.Sure = append(s.Sure, Prefix{positions, int64(n)})
+			}
+		}
+	}
+}
+
+// sampleWindows shows the observer rows from all over a file, of which the stored bytes before some offset were seen. What is not valid is for the job to find.
+func (s *Summary) sampleWindows(ctx context.Context, f *File, seer observer, seen int64) error {
+	var chunks [windows]*Chunk
+	spanOf := func(i int) span {
+		to := seen + (f.Object.Size-seen)*int64(i+1)/windows
+		return span{from: max(to-windowBytes, seen), to: to}
+	}
+	var reads errgroup.Group
+	for i := range chunks {
+		reads.Go(func() error {
+			chunks[i] = f.window(ctx, spanOf(i), false)
+			return ctx.Err()
+		})
+	}
+	err := reads.Wait()
+	for i, chunk := range chunks {
+		known := newShape("")
+		if known.unite(s.shape); known.uniteChunk(seer, chunk) {
+			s.shape.uniteChunk(seer, f.window(ctx, spanOf(i), true))
+		}
+	}
+	return err
+}
+
+// window returns the rows of a small span, or nil. It takes long to be sure that the first does not begin within quotes.
+func (f *File) window(ctx context.Context, s span, sure bool) *Chunk {
+	c := f.cut(ctx, s)
+	defer c.close()
+	var err error
+	if sure {
+		c.at, err = c.rowAfter(0)
+	} else {
+		_, c.at, err = c.line(0)
+	}
+	if err != nil {
+		return nil
+	}
+	chunk, _ := c.next(lastStep, sampleRows)
+	return chunk
+}
+
+// uniteChunk is unite for what a chunk shows, which may be nil. It closes that.
+func (s *shape) uniteChunk(seer observer, chunk *Chunk) (changed bool) {
+	if chunk == nil {
+		return false
+	}
+	defer chunk.Close()
+	shown, err := seer.observe(chunk.text, *chunk.rows)
+	return err == nil && s.unite(shown)
+}

@@ -1,0 +1,190 @@
+package text
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"sync"
+	"unicode/utf8"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
+)
+
+// A File is a text file that is ready to be scanned. Goroutines may share it.
+type File struct {
+	Stored
+	*Layout
+	// names are those of its cells, or for a VCF, of its samples.
+	names []string
+	marks bookmarks
+}
+
+// Open reads a file's header.
+func Open(ctx context.Context, s Stored, l *Layout) (*File, error) {
+	f := &File{Stored: s, Layout: l}
+	if l.Names != nil || l.NamesAt < 0 {
+		f.names = f.cellNames(l.Names)
+		return f, nil
+	}
+	c := f.cut(ctx, span{to: l.Body, window: 4 * lastStep})
+	defer c.close()
+	err := c.skip(l.NamesAt)
+	if err == nil {
+		f.names, err = c.readNames(c.at)
+	}
+	if err != nil {
+		return nil, c.explain(ctx, c.dropped, err)
+	}
+	return f, nil
+}
+
+// ScanOptions shape a Scan.
+type ScanOptions struct {
+	// ChunkBytes is about the text of a chunk.
+	ChunkBytes int
+	// Window is the stored bytes to fetch at a time, of which a scan holds two. RowBytes, unless it is zero, bounds a row, as text and in a batch.
+	Window, RowBytes int
+}
+
+// A Scan gives the rows of a range of positions. It is for one goroutine, and must be closed.
+type Scan struct {
+	ctx     context.Context
+	options ScanOptions
+	cutter  *cutter
+	entered bool
+}
+
+// Scan begins one.
+func (f *File) Scan(ctx context.Context, from, to int64, o ScanOptions) *Scan {
+	c := f.cut(ctx, span{f.Offset(from, f.Object.Size), f.Offset(to, f.Object.Size), o.Window})
+	c.longest = min(cmp.Or(o.RowBytes, LongestRow), LongestRow)
+	return &Scan{ctx: ctx, options: o, cutter: c}
+}
+
+// Next returns the next chunk, which has rows, or io.EOF.
+func (s *Scan) Next() (chunk *Chunk, err error) {
+	c := s.cutter
+	if !s.entered {
+		s.entered, err = true, c.enter(s.ctx)
+	}
+	for err == nil {
+		if chunk, err = c.next(s.options.ChunkBytes, s.options.ChunkBytes); err == nil && chunk.Rows() > 0 {
+			chunk.rowBytes = s.options.RowBytes
+			return chunk, nil
+		} else if err == nil {
+			chunk.Close()
+		}
+	}
+	if err == io.EOF {
+		err = cmp.Or(c.leave(), err)
+	}
+	return nil, c.explain(s.ctx, c.dropped, err)
+}
+
+// Close ends the scan. Its chunks stay valid.
+func (s *Scan) Close() { s.cutter.close() }
+
+// A Chunk is some whole rows as text, which can be read once. It must be closed.
+type Chunk struct {
+	file *File
+	text []byte
+	rows *[]extent
+	// The text begins so many bytes after that of a stored offset.
+	from, dropped int64
+	rowBytes      int
+
+	read    int // rows so far
+	columns []*column
+	parser  parser
+}
+
+var extents = sync.Pool{New: func() any { return new([]extent) }}
+
+// A parser appends some rows to its columns. It may change their text. Its error is a flaw.
+type parser interface {
+	parse(text []byte, rows []extent) error
+}
+
+// Rows returns how many it has.
+func (c *Chunk) Rows() int { return len(*c.rows) }
+
+// Bytes returns the length of their text.
+func (c *Chunk) Bytes() int { return len(c.text) }
+
+// Close frees its text.
+func (c *Chunk) Close() {
+	if c.rows != nil {
+		mem.Put(c.text)
+		extents.Put(c.rows)
+		c.text, c.rows = nil, nil
+	}
+}
+
+// Read replaces b's rows with the next: at most so many, and not many more than take so many bytes. It returns how many, or io.EOF.
+// The columns of b are some leaves of the table's schema, in order, and the same in each call. Nothing else is parsed.
+func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, schema *columnar.Schema, leaves []int, rows, bytes int) (int, error) {
+	if c.read == c.Rows() {
+		return 0, io.EOF
+	}
+	if c.parser == nil {
+		c.columns = columnsOf(schema, leaves, c.file.Readings)
+		c.parser = grammars[c.file.Format].parser(c.file, c.columns)
+	}
+	for i, leaf := range leaves {
+		b.Columns[i].Reset(&schema.Leaves[leaf])
+	}
+	eachLeaf(c.columns, func(leaf *column) { leaf.out = &b.Columns[leaf.place] })
+	first, size := c.read, 0
+	for c.read < min(c.Rows(), first+rows) && size < bytes {
+		run, before := c.run(first+rows), size
+		err := checkEncoding(c.text, extent{run[0].from, run[len(run)-1].to})
+		if err == nil {
+			err = c.parser.parse(c.text, run)
+		}
+		if size = b.Size(); err == nil && len(run) == 1 && c.rowBytes > 0 && size-before > c.rowBytes {
+			err = flawAt(run[0].from, "the row takes %d KiB, and a worker has room for %d: give the workers more memory", (size-before)>>10, c.rowBytes>>10)
+		}
+		if err != nil {
+			return 0, c.file.explain(ctx, c.from, c.dropped, err)
+		}
+		c.read += len(run)
+	}
+	for i := range b.Columns {
+		if column := &b.Columns[i]; mem.Count(column.Def, column.Leaf.MaxDef) == len(column.Def) {
+			column.Def = column.Def[:0]
+		}
+	}
+	return c.read - first, nil
+}
+
+// run returns the next rows before some row whose text stays in a core's first cache while one column after another is taken from it.
+func (c *Chunk) run(before int) []extent {
+	const cached = 16 << 10
+	rest, n := (*c.rows)[c.read:min(before, c.Rows())], 1
+	for n < len(rest) && rest[n].to-rest[0].from <= cached {
+		n++
+	}
+	return rest[:n]
+}
+
+func checkEncoding(text []byte, part extent) error {
+	if utf8.Valid(part.of(text)) {
+		return nil
+	}
+	at := int(part.from)
+	for r, n := utf8.DecodeRune(text[at:part.to]); r != utf8.RuneError || n > 1; r, n = utf8.DecodeRune(text[at:part.to]) {
+		at += n
+	}
+	return flawAt(at, "the text is not UTF-8, at the byte %#x: save the file as UTF-8", text[at])
+}
+
+// brief returns the beginning of a value, for a message.
+func brief(value []byte) string {
+	const most = 60
+	if len(value) > most {
+		return string(bytes.ToValidUTF8(value[:most], nil)) + "..."
+	}
+	return string(value)
+}

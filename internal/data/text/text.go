@@ -1,0 +1,171 @@
+// Package text reads tables that are stored as text, plain or compressed, into columnar batches.
+//
+//	Inspect    the beginnings of a table's files -> its schema, and a Layout for each
+//	File.Scan  a range of a file's positions -> chunks of whole rows, in order
+//	Chunk      its rows -> batches, on any goroutine
+//
+// A text file has no footer, so nobody knows its rows. It has as many positions as it is estimated to have rows, spread
+// evenly over its stored bytes. A range of positions has the rows that follow the line ends which are stored there.
+// However a file is divided, each row is then in one range, or the reader of some range fails. See journal/text-files.md.
+package text
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"regexp"
+	"strings"
+
+	"lockstep/store"
+)
+
+// A Format is a way to write rows as text.
+type Format string
+
+// The formats.
+const (
+	CSV Format = "csv"
+	TSV Format = "tsv"
+)
+
+// A grammar is what this package knows of one format.
+type grammar struct {
+	// begin reads what precedes the rows, and completes the layout. It returns what learns the file's columns.
+	begin func(*cutter, *Layout, *Options) (observer, error)
+	// parser returns what fills some columns from the rows of a file, which has that header.
+	parser func(f *File, columns []*column) parser
+}
+
+var grammars = map[Format]grammar{
+	CSV: {beginDelimited, newDelimited},
+	TSV: {beginDelimited, newDelimited},
+}
+
+var suffixes = map[string]Format{"csv": CSV, "txt": CSV, "tsv": TSV, "tab": TSV}
+
+var suffix = regexp.MustCompile(`(?i)\.(\w+?)(\.b?gz)?$`)
+
+// FormatOf returns the format that a file's name states, if any.
+func FormatOf(name string) Format {
+	if parts := suffix.FindStringSubmatch(name); parts != nil {
+		return suffixes[strings.ToLower(parts[1])]
+	}
+	return ""
+}
+
+// Mixes reports whether files of two formats can be one table.
+func (f Format) Mixes(other Format) bool { return f == other || f.isDelimited() && other.isDelimited() }
+
+func (f Format) isDelimited() bool { return f == CSV || f == TSV }
+
+// A Packing is a way to compress text. A file's first bytes tell which it has.
+type Packing string
+
+// The packings. Bgzip is a series of small gzip members that state their lengths, so it can be entered anywhere.
+const (
+	Plain Packing = ""
+	Gzip  Packing = "gzip"
+	Bgzip Packing = "bgzip"
+)
+
+// A Layout is what a worker must be told to read a file. Its header it reads itself.
+type Layout struct {
+	Format  Format
+	Packing Packing `json:",omitempty"`
+	// Positions is zero only if the file has no rows.
+	Positions int64
+	// Sample is how many of them have as much text as a sample should read at one place.
+	Sample int64
+	// Header is the bytes of text before the rows. They are all stored before the offset Body.
+	Header, Body int64 `json:",omitempty"`
+	Syntax
+	// Readings has the columns, by path, whose values are not read in the usual way.
+	Readings map[string]Reading `json:",omitempty"`
+}
+
+// A Syntax says how a file's text is divided into rows and cells.
+type Syntax struct {
+	LineEnd byte
+	// Quote is zero if there is none. Escape comes before a quote within quotes, and may be that itself.
+	Delimiter, Quote, Escape byte `json:",omitempty"`
+	// Comment begins the lines that are no rows, and Null is the cell that is NULL besides the empty one.
+	Comment, Null string `json:",omitempty"`
+	// Width is the cells of a row. Their names are Names, or else in the line at the offset NamesAt, or else, if that is negative, made up.
+	Width   int      `json:",omitempty"`
+	Names   []string `json:",omitempty"`
+	NamesAt int64    `json:",omitempty"`
+}
+
+// Sequential reports whether a range can be reached only by decompressing all before it. It is false for nil.
+func (l *Layout) Sequential() bool { return l != nil && l.Packing == Gzip }
+
+// SampleEnd returns where a sample of some positions should end. That is where they begin if they take long to reach.
+func (l *Layout) SampleEnd(from, to int64) int64 {
+	if l.IsFar(from) {
+		return from
+	}
+	return min(to, from+l.Sample)
+}
+
+// IsFar reports whether a position takes too long to reach for a sample. It is false for nil.
+func (l *Layout) IsFar(position int64) bool { return l.Sequential() && position > 4*l.Sample }
+
+// Offset returns where a position begins in a file of some size.
+func (l *Layout) Offset(position, size int64) int64 {
+	if position == 0 {
+		return 0
+	}
+	high, low := bits.Mul64(uint64(position), uint64(size-l.Body))
+	offset, _ := bits.Div64(high, low, uint64(l.Positions))
+	return max(l.Body+int64(offset), 1)
+}
+
+// Stored is one version of a file.
+type Stored struct {
+	URL    string
+	Store  store.Store
+	Object store.Object
+}
+
+// An Error says that a file is not valid, or is beyond a limit. Trying again will not help.
+type Error struct {
+	File string
+	// Place is a line, or else a byte. It is empty if the cause is the file as a whole.
+	Place string
+	Cause error
+}
+
+func (e *Error) Error() string {
+	if e.Place == "" {
+		return fmt.Sprintf("%s: %v", e.File, e.Cause)
+	}
+	return fmt.Sprintf("%s, %s: %v", e.File, e.Place, e.Cause)
+}
+
+// A flaw is an Error that knows only its offset in the text that is at hand.
+type flaw struct {
+	at    int
+	cause error
+}
+
+func (f *flaw) Error() string { return f.cause.Error() }
+
+func flawAt[T int | int32](at T, format string, args ...any) error {
+	return &flaw{int(at), fmt.Errorf(format, args...)}
+}
+
+// placed makes a flaw of an error that concerns some offset.
+func placed[T int | int32](at T, err error) error {
+	if _, is := errors.AsType[*flaw](err); is || err == nil {
+		return err
+	}
+	return &flaw{int(at), err}
+}
+
+// The limits.
+const (
+	// LongestRow is in bytes of text.
+	LongestRow = 64 << 20
+	// longestQuoted bounds a quoted value that has a line end. So far a reader must look to know that it does not begin within one.
+	longestQuoted = 2 << 20
+)
