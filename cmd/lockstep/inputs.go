@@ -24,6 +24,7 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		Inputs []struct {
 			Table      string
 			Rows       int64
+			Estimated  bool     `json:"rows_estimated"`
 			Pruned     int64    `json:"rows_pruned"`
 			Read       int      `json:"files_read"`
 			Skipped    int      `json:"files_skipped"`
@@ -64,6 +65,9 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 	notes.print(w, about)
 	for _, in := range notes.Inputs {
 		size := display.Count(in.Rows, "row") + " in " + display.Count(int64(in.Read), "file")
+		if in.Estimated {
+			size = "about " + cardinality.Spell(float64(in.Rows)) + " rows in " + display.Count(int64(in.Read), "file")
+		}
 		if r.DryRun {
 			fmt.Fprintf(w, "  %-8s  %s\n", in.Table, size)
 		} else if notes.Unmatched == nil {
@@ -71,7 +75,7 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 		} else {
 			fmt.Fprintf(w, "  %-8s  read %s; %s found no partner\n", in.Table, size, display.Count(notes.Unmatched[in.Table], "row"))
 		}
-		if passing, counted := notes.Passing[in.Table]; counted && passing < in.Rows {
+		if passing, counted := notes.Passing[in.Table]; counted && passing < in.Rows && !in.Estimated {
 			fmt.Fprintf(w, "            the filter keeps %s%s, and rules out %s unread\n", about, display.Count(passing, "row"), display.Count(in.Pruned, "row"))
 		}
 		for _, directory := range in.NotColumns {

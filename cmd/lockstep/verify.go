@@ -42,11 +42,9 @@ Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked, or
 				if strings.Contains(err.Error(), verify.ErrWrong.Error()) {
 					return err
 				}
-				if strings.Contains(err.Error(), "Parquet") { // Only the advice is the join's.
-					err = cmp.Or(listing.RefuseText(cmd.Context(), listing.Source{URL: claim.Left, List: claim.LeftList}),
-						listing.RefuseText(cmd.Context(), listing.Source{URL: claim.Right, List: claim.RightList}), err)
-				}
-				return unchecked{err}
+				// Only the advice is the join's.
+				return unchecked{cmp.Or(listing.RefuseText(cmd.Context(), listing.Source{URL: claim.Left, List: claim.LeftList}),
+					listing.RefuseText(cmd.Context(), listing.Source{URL: claim.Right, List: claim.RightList}), err)}
 			}
 			err = printAnswer(cmd, func(w io.Writer) {
 				fmt.Fprintf(w, "Verified: the %d rows in %d files are exactly the join (checked in %.1f s).\n",

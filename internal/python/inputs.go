@@ -14,6 +14,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/listing"
+	"lockstep/internal/data/text"
 	"lockstep/internal/exactjson"
 	"lockstep/internal/python/library"
 	"lockstep/internal/share"
@@ -221,6 +222,7 @@ func listInputs(ctx context.Context, directory string, declared []string) (l inp
 
 // listDeclared lists one URL. It leaves out the files that SQLite leaves beside a database which it has only read: they hold no data.
 func listDeclared(ctx context.Context, directory, url string) ([]store.Object, store.Marks, error) {
+	url, _ = text.CutOptions(url)
 	files, marks, err := store.ListMarkedFrom(ctx, directory, url)
 	names := map[string]bool{}
 	for _, f := range files {
@@ -235,15 +237,15 @@ func listDeclared(ctx context.Context, directory, url string) ([]store.Object, s
 
 // withListed replaces each @FILE by that file and the URLs in it. inputOf has each URL's place in declared, with its bits inverted for such a file.
 func withListed(directory string, declared []string) (urls []string, inputOf []int, _ error) {
-	for i, text := range declared {
-		file, isList := strings.CutPrefix(text, "@")
+	for i, name := range declared {
+		file, isList := strings.CutPrefix(name, "@")
 		if urls = append(urls, file); !isList {
 			inputOf = append(inputOf, i)
 			continue
 		}
 		lines, err := listing.ListedIn(store.From(directory, file))
 		if err != nil {
-			return nil, nil, lockstep.Refuse(fmt.Errorf("the program names %s as an input: %w", text, err))
+			return nil, nil, lockstep.Refuse(fmt.Errorf("the program names %s as an input: %w", name, err))
 		}
 		urls, inputOf = append(urls, lines...), append(append(inputOf, ^i), slices.Repeat([]int{i}, len(lines))...)
 	}

@@ -1,6 +1,5 @@
-"""Tables that are in memory, or in files of text."""
+"""Tables that are in memory."""
 
-import gzip
 import os
 import pathlib
 import shutil
@@ -133,39 +132,6 @@ def test_a_bucket_needs_only_the_command_s_settings(keys, start_s3, tmp_path_fac
         result = lockstep.join(keys, pa.table(SHEET), on="k", out="s3://test/out", env_file="settings", **SMALL)
     lockstep.verify(keys, pa.table(SHEET), on="k", out="s3://test/out", **SMALL)
     assert rows(result) == MATCHED and not list(tmp_path_factory.getbasetemp().glob("s3*/test/out/_lockstep/tables/*"))
-
-
-SAMPLES = [{"id": "007", "ref": "T", "lot": "1E5"}, {"id": "8", "ref": "T", "lot": "1.10"}]
-REGIONS = [{"chrom": "01", "chromStart": 5, "chromEnd": 9}, {"chrom": "2", "chromStart": 0, "chromEnd": 3}]
-
-
-@pytest.mark.parametrize(
-    "name, text, want",
-    [
-        ("it's $a [1]!.CSV", "\ufeffid,ref,lot\r\n007,T,1E5\r\n8,T,1.10\r\n", SAMPLES),
-        ("excel.csv", "id;ref;lot\n007;T;1E5\n8;T;1.10\n", SAMPLES),
-        ("sheets/a.tsv.gz", "id\tref\tlot\n007\tT\t1E5\n8\tT\t1.10\n", SAMPLES),
-        ("a.bed", 'browser position chr1:1-9\ntrack name="a b"\n# made today\n01\t5\t9\n2\t0\t3\n', REGIONS),
-        ("a.bed.bgz", "#chrom\tstart\tend\n01\t5\t9\n2\t0\t3\n", REGIONS),
-        ("b.bed.gz", "01\t5\t9\t007\n2\t0\t3\t007\n", [region | {"column3": "007"} for region in REGIONS]),
-        ("c.bed", "01\t5\t9\tL1#LINE\n2\t0\t3\tL1#LINE\n", [region | {"column3": "L1#LINE"} for region in REGIONS]),
-    ],
-)
-def test_the_advice_for_a_file_of_text_keeps_its_text(keys, name, text, want):
-    file = pathlib.Path(name)
-    file.parent.mkdir(exist_ok=True)
-    file.write_bytes(gzip.compress(text.encode()) if name.endswith("gz") else text.encode())
-    with pytest.raises(lockstep.Refused, match="is text, not Parquet") as refusal:
-        lockstep.join(keys, file.parts[0], on="k", out="out", **SMALL)
-    (line,) = str(refusal.value).splitlines()
-    lockstep.join(keys, keys, on="k", out="out", **SMALL)
-    with pytest.raises(lockstep.Refused) as unchecked:
-        lockstep.verify(keys, file.parts[0], on="k", out="out")
-    assert line.endswith(str(unchecked.value))
-    stand_in = f'duckdb() {{ "{sys.executable}" -c "import duckdb, sys; duckdb.sql(sys.argv[1])" "$2"; }}; '
-    subprocess.run(stand_in + line.partition(" by: ")[2], shell=True, check=True)
-    (converted,) = set(pathlib.Path().glob("*.parquet")) - {pathlib.Path(keys.name)}
-    assert pq.read_table(converted).to_pylist() == want
 
 
 def test_a_column_of_python_objects_is_refused(tmp_path):

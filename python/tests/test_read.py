@@ -160,6 +160,8 @@ def test_a_wrong_query_raises_and_says_what_to_do():
 def test_what_a_join_would_refuse_refuses_only_a_job_that_reads_it():
     pathlib.Path("t.csv").write_text("k\n1\n")
     assert run("import pyarrow.csv\ndef step(r): r.write(pyarrow.csv.read_csv(r.args))", "t.csv", out="csv").rows == 3
+    pathlib.Path("t.csv").write_text("k,v\n1\n2,3\n4,5,6\n7,8\n")
+    assert run("def step(r): r.write(pa.table({'k': [1]}))", "t.csv", out="unread").rows == 3
     with pytest.raises(lockstep.Refused, match=r"t\.csv cannot be read as a table"):
         run("def step(r): r.read(r.args)", "t.csv")
     kinds = pa.DictionaryArray.from_arrays([1], ["low", "high"], ordered=True)

@@ -64,6 +64,7 @@ var split = []goTests{
 	{dir: "test/queries", cores: 2, each: true},
 	{dir: "test/api", cores: 2, race: true, each: true},
 	{dir: "test/cli", cores: 2, each: true},
+	{dir: "test/files", cores: 2, each: true},
 }
 
 const (

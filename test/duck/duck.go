@@ -161,11 +161,11 @@ func (j Join) Compare(out string) error {
 	if err != nil {
 		return err
 	}
-	return compare(j.Query(), got)
+	return Compare(j.Query(), got)
 }
 
-// compare takes two queries.
-func compare(want, got string) error {
+// Compare is Join.Compare for two queries.
+func Compare(want, got string) error {
 	return with(func(db *sql.DB) error {
 		wantTypes, err := types(db, want)
 		if err != nil {

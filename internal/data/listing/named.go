@@ -29,6 +29,7 @@ func Named(name string) (Source, error) {
 
 // ListedIn returns the URLs of a list, as they are spelled there.
 func ListedIn(file string) (urls []string, _ error) {
+	file, _ = text.CutOptions(file)
 	lines, err := readList(file)
 	for _, line := range lines {
 		if url, _, _ := strings.Cut(line, "\t"); url != ColumnsMark && url != SchemaMark {

@@ -142,6 +142,9 @@ func (o *Opener) conversion(f listing.File) (*columnar.Conversion, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.readsAll() {
+		return whole, nil
+	}
 	return whole.Select(o.chosen...).Members(o.Members), nil
 }
 

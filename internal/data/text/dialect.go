@@ -47,9 +47,10 @@ func (c *cutter) try(s Syntax, from int) (*trial, error) {
 	for at, counted := from, 0; counted < leastRows || counted < mostRows && at-from < mostBytes; {
 		row, next, err := c.row(at)
 		if err != nil {
-			if t.broken = err != io.EOF; unlessFlaw(err) != nil || s.Quote == 0 && t.broken {
+			if unlessFlaw(err) != nil || s.Quote == 0 && err != io.EOF {
 				return nil, err
 			}
+			t.broken = t.broken || err != io.EOF
 			break
 		}
 		line := bytes.Clone(row.of(c.text))
@@ -172,6 +173,7 @@ func (t *trial) dropPreamble(text []byte) (titled bool, _ error) {
 		switch isAlone := t.Width > 1 && row.filled() <= 1; {
 		case row.isComment() && (len(row.cells) != t.Width || isAlone || strings.HasPrefix(row.cells[0], "##") || t.Width == 1 && strings.HasPrefix(row.cells[0], "# ")):
 		case row.isComment() && strings.HasPrefix(row.cells[0], "# ") && (next.isComment() || t.isHeader(next, t.rows[2:])):
+		case row.cells[0] == "sep=": // as spreadsheets write it
 		case isAlone && (len(row.cells) == 1 || row.filled() == 0 || next.filled() == 0 || next.at > row.next):
 			titled = true
 		case isAlone && next.filled() > 1 && (t.Width > 2 || t.isHeader(next, t.rows[2:])):

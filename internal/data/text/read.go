@@ -143,8 +143,9 @@ func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, schema *columnar.Sc
 		if err == nil {
 			err = c.parser.parse(c.text, run)
 		}
-		if size = b.Size(); err == nil && len(run) == 1 && c.rowBytes > 0 && size-before > c.rowBytes {
-			err = flawAt(run[0].from, "the row takes %d KiB, and a worker has room for %d: give the workers more memory", (size-before)>>10, c.rowBytes>>10)
+		if err == nil {
+			size = b.Size()
+			err = c.checkSize(run, size-before)
 		}
 		if err != nil {
 			return 0, c.file.explain(ctx, c.from, c.dropped, err)
@@ -157,6 +158,14 @@ func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, schema *columnar.Sc
 		}
 	}
 	return c.read - first, nil
+}
+
+// checkSize is given the bytes that a run takes in a batch. A long row is a run by itself.
+func (c *Chunk) checkSize(run []extent, bytes int) error {
+	if len(run) > 1 || c.rowBytes == 0 || bytes <= c.rowBytes {
+		return nil
+	}
+	return flawAt(run[0].from, "the row takes %d KiB, and a worker has room for %d: give the workers more memory", bytes>>10, c.rowBytes>>10)
 }
 
 // run returns the next rows before some row whose text stays in a core's first cache while one column after another is taken from it.

@@ -102,7 +102,10 @@ func parseBool(value []byte, lenient bool) (_ byte, ok bool) {
 
 // unsigned returns a number without its sign. It is not ok if that is empty, or if a spelling would be lost.
 func unsigned(value []byte, lenient bool) (digits []byte, negative, ok bool) {
-	if len(value) > 0 && (value[0] == '-' || value[0] == '+' && lenient) {
+	if len(value) > 0 && (value[0] == '-' || value[0] == '+') {
+		if value[0] == '+' && !lenient {
+			return nil, false, false
+		}
 		value, negative = value[1:], value[0] == '-'
 	}
 	return value, negative, len(value) == 1 || len(value) > 1 && (lenient || value[0] != '0' || value[1]-'0' > 9)
