@@ -89,6 +89,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [downloads before the plan](downloads-before-the-plan.md): planning is bound by the limit on reads, so a worker fetches one file meanwhile, and no more.
 - [leftover-round](leftover-round.md): a rank that is replaced, late or out of memory leaves its rows to the others.
 - [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
+- [text-files](text-files.md): how a file with no footer is divided, why a quoted line end never splits a row, and where types differ from DuckDB's.
 - [morsels](morsels.md): one definition for Parquet and text, and for work that is divided by its output.
 - [late-in-any-stage](late-in-any-stage.md): what keeps a healthy rank from leaving its work while it waits for the network or knows its rows only roughly.
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.

@@ -6,14 +6,14 @@ Each change would have altered `plan.Morsel` in its own way. This entry fixes on
 
 ## The definition
 
-1. A table is a range of *positions*: its files, pinned to their versions, one after another. A Parquet file has one position for each row. A text file has one for each stored byte.
-2. A morsel is a half-open range of positions. It has the rows that **begin** in that range, so a reader may read past its end to finish a row.
+1. A table is a range of *positions*: its files, pinned to their versions, one after another. A Parquet file has one position for each row. A text file has as many as it is estimated to have rows, spread evenly over its stored bytes. It was first to have one for each byte: [text files](text-files.md) says why that changed.
+2. A morsel is a half-open range of positions. Of text it has the rows that follow the line ends in that range, so a reader reads past its end to finish a row.
 3. A morsel may also be *part i of n* of what that range gives. The parts divide the pairs of a join by the partner's place in its bucket, which every copy of the bucket shares. Rows without a partner belong to part 0.
 4. Any copy of a morsel, on any worker, gives the same rows in the same order.
-5. A morsel reports how many rows it had. A text morsel also reports where its first row began and where its last one ended.
+5. A morsel reports the positions that it has read.
 
 The schedule knows only positions. It checks that the morsels that count cover the table once, and that a range that is divided has each part once.
-The source checks the rest: for Parquet, that the rows equal the positions, and for text, that each morsel's last row ends where the next one's first begins.
+The source checks the rest: for Parquet, that the rows equal the positions, and for text, that each morsel's last row ends where the next one's first begins. The reader does that itself.
 
 ## Options
 
@@ -25,6 +25,6 @@ The source checks the rest: for Parquet, that the rows equal the positions, and 
 
 ## What it costs
 
-- Estimates that take positions for rows need a factor for each table, from the sample. `Progress.Check` compares outcomes with the table's rows, and must take the reported rows instead.
+- The outcomes of a join cannot be compared with the rows of a table of text, which nobody knows beforehand.
 - A plain gzip file cannot be entered in the middle. Its morsels must be taken in order, and one that is done again must inflate from the start of the file, or from a saved state of the decoder.
 - An ordered file is named by its first position. Parts of one range share that, so their number must follow it in the name.
