@@ -45,6 +45,8 @@ type columnWriter struct {
 	resting   int // chunks that will not try a dictionary
 	// everRepeats is the verdict on repeats that each chunk starts with.
 	everRepeats verdict
+	searches    verdict // NeedsSearch for the entries of one of the last few chunks
+	chunks      int
 
 	// The open chunk.
 	pages       [][]byte // in buffers from mem.Get; the dictionary's is put first at the end
@@ -54,13 +56,13 @@ type columnWriter struct {
 	indexed     bool    // a finished page refers to the dictionary
 	deltas      bool    // a finished page is delta-coded
 	repeats     verdict // its pages are plain, with a match for each repeat: see repeats.go
-	searches    verdict // NeedsSearch for its entries
 	bounds      bounds
 	totals      chunkTotals
 	rowsInPages int
 
 	// The open page.
 	rows, slots, size int
+	valueBytes        int    // of strings
 	rep, def          []byte // def is empty while there are no nulls
 	plain             []byte
 }
@@ -69,8 +71,8 @@ type chunkTotals struct{ slots, nulls, valueBytes, compressed, expanded int64 }
 
 // pageScratch is shared by a RowGroupWriter's columns.
 type pageScratch struct {
-	present, flat                  columnar.Column
-	body, packed, searched, header []byte
+	present, flat                      columnar.Column
+	body, coded, packed, other, header []byte
 }
 
 func (c *columnWriter) startChunk() {
@@ -79,7 +81,9 @@ func (c *columnWriter) startChunk() {
 	}
 	c.pages, c.locations, c.totals, c.rowsInPages, c.bounds = nil, nil, chunkTotals{}, 0, bounds{}
 	c.indexing, c.indexed, c.deltas = c.mustIndex || c.mayIndex && c.resting == 0, false, false
-	c.repeats, c.searches = c.everRepeats, undecided
+	if c.repeats, c.chunks = c.everRepeats, c.chunks+1; c.chunks%chunksForEachVerdict == 0 {
+		c.searches = undecided
+	}
 	c.indexer.startChunk(c.leaf)
 }
 
@@ -107,9 +111,10 @@ func (c *columnWriter) isFull() bool {
 	return size >= maxDictionaryBytes || size >= maxUselessBytes && 2*int64(c.indexer.Len()) > values
 }
 
-func (c *columnWriter) write(src *columnar.Column, from, to int) {
+// write returns about the rows' size in a flat batch.
+func (c *columnWriter) write(src *columnar.Column, from, to int) (size int) {
 	for from < to {
-		end, size := fit(src.RangeSize, from, min(to, from+trialValues), max(c.pageBytes-c.size, c.pageBytes/8))
+		end, _ := fit(src.SizeBound, from, min(to, from+trialValues), max(c.pageBytes-c.size, c.pageBytes/8))
 		first, last := src.SlotRange(from, end)
 		values := src.Present(first, last, &c.scratch.present)
 		if c.indexing && !c.indexer.add(&values, &c.scratch.flat) {
@@ -119,13 +124,17 @@ func (c *columnWriter) write(src *columnar.Column, from, to int) {
 			}
 			c.dropDictionary()
 		}
-		if !c.indexing {
-			c.addPlain(&values)
+		if c.indexing { // Our own entries are fewer than a vector's, or else have just been used.
+			values = c.indexer.values(values.Slots())
+		} else {
+			values = c.addPlain(&values)
 		}
 		c.addLevels(src, first, last)
+		valueBytes := values.VariableBytes()
 		c.totals.nulls += int64(last - first - values.Slots())
-		c.totals.valueBytes += int64(values.VariableBytes())
-		c.rows, c.size, from = c.rows+end-from, c.size+size, end
+		c.totals.valueBytes, c.valueBytes = c.totals.valueBytes+int64(valueBytes), c.valueBytes+valueBytes
+		added := src.FixedSize(from, end) + valueBytes
+		c.rows, c.size, size, from = c.rows+end-from, c.size+added, size+added, end
 		if c.indexing && len(c.indexer.Indexes)-c.indexer.trial.indexes >= trialValues {
 			c.endTrial()
 		}
@@ -133,6 +142,7 @@ func (c *columnWriter) write(src *columnar.Column, from, to int) {
 			c.endPage(true)
 		}
 	}
+	return size
 }
 
 func (c *columnWriter) pageIsFull() bool {
@@ -202,13 +212,15 @@ func (c *columnWriter) addLevels(src *columnar.Column, first, end int) {
 	c.slots += end - first
 }
 
-func (c *columnWriter) addPlain(values *columnar.Column) {
+// addPlain returns the values as a flat column.
+func (c *columnWriter) addPlain(values *columnar.Column) columnar.Column {
 	if c.plain == nil && !c.indexer.Limits.Dense {
 		c.plain = mem.Get(c.pageBytes + c.pageBytes/4)[:0]
 	}
 	values, _, _ = values.Flat(0, values.Slots(), &c.scratch.flat)
 	c.bounds.add(values)
 	c.plain = appendPlain(c.plain, values)
+	return *values
 }
 
 func appendPlain(dst []byte, values *columnar.Column) []byte {
@@ -245,10 +257,7 @@ func (c *columnWriter) dropDictionary() {
 }
 
 // spellOut adds the values that the open page has indexed as plain ones.
-func (c *columnWriter) spellOut() {
-	x := &c.indexer
-	c.addPlain(&columnar.Column{Leaf: c.leaf, Dictionary: &columnar.Dictionary{Entries: *x.Entries()}, Indexes: x.Indexes})
-}
+func (c *columnWriter) spellOut() { c.addPlain(new(c.indexer.values(len(c.indexer.Indexes)))) }
 
 // endPage ends the open page. If more are to follow, a dictionary may stay for their sake.
 func (c *columnWriter) endPage(more bool) {
@@ -261,28 +270,25 @@ func (c *columnWriter) endPage(more bool) {
 	c.writePage()
 }
 
-// appendValues encodes the open page's values.
-func (c *columnWriter) appendValues(body []byte) ([]byte, format.Encoding) {
+// encodeValues returns the open page's values, which may be in the scratch.
+func (c *columnWriter) encodeValues() ([]byte, format.Encoding) {
 	// Deltas must save this much to be worth decoding.
 	const worthwhile = 0.96
-	switch width := c.leaf.Width; {
+	switch s, width := c.scratch, c.leaf.Width; {
 	case c.indexing && c.repeats != yes:
-		c.indexed = true
-		return rle.Append(append(body, byte(c.indexer.width())), c.indexer.Indexes, c.indexer.width()), format.RLEDictionary
+		c.indexed, s.coded = true, rle.Append(append(s.coded[:0], byte(c.indexer.width())), c.indexer.Indexes, c.indexer.width())
+		return s.coded, format.RLEDictionary
 	case c.leaf.Physical == format.Boolean:
-		packed := mem.Extend(&body, (len(c.plain)+7)/8)
-		clear(packed)
-		for i, v := range c.plain {
-			packed[i/8] |= v & 1 << (i % 8)
-		}
-		return body, format.Plain
+		s.coded = rle.AppendBits(s.coded[:0], c.plain)
+		return s.coded, format.Plain
 	case c.mayUseDeltas() && len(c.plain) > 0 && c.deltaBytes(c.plain[:min(len(c.plain), deltaSample*width)]) < worthwhile*float64(width):
-		if coded, safe := c.appendDeltas(body, c.plain); safe {
+		var safe bool
+		if s.coded, safe = c.appendDeltas(s.coded[:0], c.plain); safe {
 			c.deltas = true
-			return coded, format.DeltaBinaryPacked
+			return s.coded, format.DeltaBinaryPacked
 		}
 	}
-	return append(body, c.plain...), format.Plain
+	return c.plain, format.Plain
 }
 
 func (c *columnWriter) writePage() {
@@ -295,7 +301,7 @@ func (c *columnWriter) writePage() {
 	c.pages = append(c.pages, page)
 	c.locations = append(c.locations, format.PageLocation{Offset: at, CompressedPageSize: int32(len(page)), FirstRowIndex: int64(c.rowsInPages)})
 	c.totals.slots, c.rowsInPages = c.totals.slots+int64(c.slots), c.rowsInPages+c.rows
-	c.rows, c.slots, c.size = 0, 0, 0
+	c.rows, c.slots, c.size, c.valueBytes = 0, 0, 0, 0
 	c.rep, c.def, c.plain = c.rep[:0], c.def[:0], c.plain[:0]
 	if c.indexing && c.repeats == yes {
 		c.indexer.startChunk(c.leaf)
@@ -315,9 +321,9 @@ func (c *columnWriter) compressPage() (size int, encoding format.Encoding) {
 		}
 		c.spellOut()
 	}
-	s.body, encoding = c.appendValues(s.body)
-	c.compressData(s, c.leaf, s.body, levels, encoding)
-	return len(s.body), encoding
+	values, encoding := c.encodeValues()
+	c.compressData(s, c.leaf, values, encoding)
+	return levels + len(values), encoding
 }
 
 // appendLevels encodes the open page's levels. Those after the last of levels equal limit.
