@@ -2,10 +2,11 @@ package table
 
 import (
 	"context"
-	"io"
+	"errors"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/data/text"
 )
 
 // FirstRows returns one batch with which a row group of a file begins, for an estimate. It is empty if the group is text that takes long to reach.
@@ -33,7 +34,7 @@ func (t *Table) FirstRows(ctx context.Context, f *DataFile, g parquet.Group, fie
 	}
 	defer scan.Close()
 	reader, err := scan.Next()
-	if err == io.EOF {
+	if errors.Is(err, text.ErrEnd) {
 		return b, nil
 	} else if err != nil {
 		return nil, err

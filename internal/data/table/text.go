@@ -188,7 +188,7 @@ func (o *Opener) ScanText(ctx context.Context, f listing.File, from, to int64, c
 	return &TextScan{scan, ctx, o.whole, conversion, options}, nil
 }
 
-// Next returns the next reader, or io.EOF.
+// Next returns the next reader, or text.ErrEnd.
 func (s *TextScan) Next() (*TextReader, error) {
 	chunk, err := s.Scan.Next()
 	if err != nil {
@@ -204,7 +204,7 @@ type TextReader struct {
 	converter *columnar.Converter
 }
 
-// Next replaces b's rows with the next ones, or returns io.EOF.
+// Next replaces b's rows with the next ones, or returns text.ErrEnd.
 func (r *TextReader) Next(b *columnar.Batch) error {
 	s := r.scan
 	if err := s.ctx.Err(); err != nil {

@@ -103,7 +103,7 @@ func (z *bgzip) more(text []byte, want int, stop int64) ([]byte, int64, error) {
 		return text, 0, err
 	}
 	if len(z.raw) == 0 {
-		return text, z.at, io.EOF
+		return text, z.at, ErrEnd
 	}
 	place, size := z.at, 0
 	for z.blocks = z.blocks[:0]; len(z.raw) > 0 && size < want && z.at < stop == (place < stop); {
@@ -158,7 +158,7 @@ func (z *bgzip) inflate() error {
 	running.Wait()
 	for _, b := range z.blocks {
 		if b.err != nil {
-			return z.in.damaged(b.place, fmt.Errorf("%v", b.err)) // An early end of the block is not one of the file.
+			return z.in.damaged(b.place, errors.New(b.err.Error())) // An early end of the block is not one of the file.
 		}
 	}
 	return nil
@@ -181,7 +181,7 @@ func (i *inflater) inflate(b *block) error {
 		return err
 	}
 	// A length that is too large could hide whole blocks behind this one's text.
-	if _, err := io.ReadFull(i.flate, make([]byte, 1)); err != io.EOF || i.in.Len() > 0 || crc32.ChecksumIEEE(b.text) != binary.LittleEndian.Uint32(trailer) {
+	if _, err := io.ReadFull(i.flate, make([]byte, 1)); !errors.Is(err, io.EOF) || i.in.Len() > 0 || crc32.ChecksumIEEE(b.text) != binary.LittleEndian.Uint32(trailer) {
 		return errChecksum
 	}
 	return nil

@@ -92,21 +92,8 @@ func (c *column) blank(def, rep uint8) {
 	}
 }
 
-// null appends a NULL, and empty a list or a map with no elements.
-func (c *column) null(rep uint8)  { c.blank(c.def-1, rep) }
-func (c *column) empty(rep uint8) { c.blank(c.def, rep) }
-
-// add appends a value to a leaf that is wanted.
-func (c *column) add(value []byte, rep uint8) error {
-	c.begin(c.def, rep)
-	if out := c.out; c.scalar == nil {
-		out.Data = append(out.Data, value...)
-		out.Offsets = append(out.Offsets, len(out.Data))
-	} else if !c.scalar(mem.Extend(&out.Data, c.leaf.Width), value) {
-		return c.misfit(value)
-	}
-	return nil
-}
+// null appends a NULL.
+func (c *column) null(rep uint8) { c.blank(c.def-1, rep) }
 
 // misfit is the error for a value that its type cannot hold.
 func (c *column) misfit(value []byte) error {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 
 	"lockstep/internal/data/columnar/mem"
@@ -53,9 +52,10 @@ func (f *File) cut(ctx context.Context, s span) *cutter {
 // hold makes the text have so many bytes, unless the file ends first.
 func (c *cutter) hold(n int) (err error) {
 	for len(c.text) < n && !c.ended {
-		before, place := len(c.text), int64(0)
+		var place int64
+		before := len(c.text)
 		c.text, place, err = c.in.more(c.text, c.step, c.span.to)
-		if c.ended = err == io.EOF; err != nil && !c.ended {
+		if c.ended = errors.Is(err, ErrEnd); err != nil && !c.ended {
 			return err
 		}
 		if c.step = min(2*c.step, lastStep); place >= c.span.to && c.stop == unseen && !c.ended {
@@ -94,11 +94,11 @@ func (c *cutter) tooLong(row int) error {
 	return flawAt(row, "the row is longer than %d MiB, which is the limit", LongestRow>>20)
 }
 
-// line returns the line that begins at an offset, without its end, and the offset of the next. At the end of the file it returns io.EOF.
+// line returns the line that begins at an offset, without its end, and the offset of the next. At the end of the file it returns ErrEnd.
 func (c *cutter) line(from int) (_ extent, next int, _ error) {
 	end, err := c.lineEnd(from, from)
 	if err == nil && from == len(c.text) {
-		err = io.EOF
+		err = ErrEnd
 	}
 	return c.trimmed(from, end), min(end+1, len(c.text)), err
 }
@@ -163,7 +163,7 @@ func (c *cutter) enterFromStart(ctx context.Context) error {
 			chunk.Close()
 		}
 	}
-	if err != io.EOF {
+	if !errors.Is(err, ErrEnd) {
 		return earlier.explain(ctx, earlier.dropped, err)
 	}
 	if earlier.stop == unseen { // The range has no text.
@@ -174,14 +174,14 @@ func (c *cutter) enterFromStart(ctx context.Context) error {
 	return c.hold(c.at)
 }
 
-// next returns the rows that come next: so many, or as many as have so many bytes. After the range's last it returns io.EOF.
+// next returns the rows that come next: so many, or as many as have so many bytes. After the range's last it returns ErrEnd.
 // Where a chunk ends depends on the text alone.
 func (c *cutter) next(bytes, rows int) (*Chunk, error) {
 	chunk, first := &Chunk{file: c.File, from: c.span.from, rows: extents.Get().(*[]extent)}, c.at
 	found := (*chunk.rows)[:0]
 	for c.at-first < bytes && len(found) < rows && c.at <= c.stop {
 		row, next, err := c.row(c.at)
-		if err == io.EOF {
+		if errors.Is(err, ErrEnd) {
 			break
 		} else if err != nil {
 			return nil, err
@@ -191,7 +191,7 @@ func (c *cutter) next(bytes, rows int) (*Chunk, error) {
 		}
 	}
 	if *chunk.rows = found; c.at == first {
-		return nil, io.EOF
+		return nil, ErrEnd
 	}
 	chunk.text, chunk.dropped = c.text, c.dropped
 	c.drop(min(c.at, c.stop), bytes)
@@ -265,7 +265,7 @@ func (f *File) lineAt(ctx context.Context, from, offset int64) int64 {
 	for line, all := int64(1), 0; all < mostText; all += len(text) {
 		var place int64
 		var err error
-		if text, place, err = in.more(text[:0], lastStep, from); err != nil && err != io.EOF {
+		if text, place, err = in.more(text[:0], lastStep, from); err != nil && !errors.Is(err, ErrEnd) {
 			return 0
 		}
 		if place >= from {

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -47,10 +46,10 @@ func (c *cutter) try(s Syntax, from int) (*trial, error) {
 	for at, counted := from, 0; counted < leastRows || counted < mostRows && at-from < mostBytes; {
 		row, next, err := c.row(at)
 		if err != nil {
-			if unlessFlaw(err) != nil || s.Quote == 0 && err != io.EOF {
+			if unlessFlaw(err) != nil || s.Quote == 0 && !errors.Is(err, ErrEnd) {
 				return nil, err
 			}
-			t.broken = t.broken || err != io.EOF
+			t.broken = t.broken || !errors.Is(err, ErrEnd)
 			break
 		}
 		line := bytes.Clone(row.of(c.text))
@@ -133,7 +132,7 @@ func beginDelimited(c *cutter, l *Layout, o *Options) (observer, error) {
 	for line := 0; o.skip != nil && line < *o.skip && err == nil; line++ {
 		_, from, err = c.line(from)
 	}
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, ErrEnd) {
 		return nil, err
 	}
 	t, err := c.tryDelimiters(o, from)
@@ -141,7 +140,7 @@ func beginDelimited(c *cutter, l *Layout, o *Options) (observer, error) {
 		return nil, err
 	}
 	if c.Syntax, c.unquoted = t.Syntax, 0; len(t.rows) == 0 {
-		if _, _, err := c.row(from); err != nil && err != io.EOF {
+		if _, _, err := c.row(from); err != nil && !errors.Is(err, ErrEnd) {
 			return nil, err
 		}
 		return nil, &Error{File: c.URL, Cause: errors.New("it has no header and no rows: remove it, or write it again")}

@@ -145,7 +145,7 @@ func (z *gunzip) more(text []byte, _ int, _ int64) ([]byte, int64, error) {
 func (z *gunzip) read(p []byte) (int, error) {
 	if z.flate == nil {
 		if z.offset() == z.in.Object.Size {
-			return 0, io.EOF
+			return 0, ErrEnd
 		}
 		if at := z.offset(); z.readHeader() != nil {
 			return 0, z.in.damaged(at, gzip.ErrHeader)
@@ -159,7 +159,7 @@ func (z *gunzip) read(p []byte) (int, error) {
 		mark.Sum, z.ended = z.sum, nil
 		z.pass(mark)
 	}
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) { // If that is the store's, so is the trailer's error.
 		z.flate, err = nil, z.readTrailer()
 	}
 	if err != nil {

@@ -2,8 +2,8 @@ package text
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"strings"
@@ -63,7 +63,7 @@ func (t testTable) scan(f *File, from, to int64, leaves ...int) (rows []string, 
 	b := &columnar.Batch{Columns: make([]columnar.Column, len(leaves))}
 	for {
 		chunk, err := scan.Next()
-		if err == io.EOF {
+		if errors.Is(err, ErrEnd) {
 			return rows, nil
 		}
 		for err == nil {
@@ -72,7 +72,7 @@ func (t testTable) scan(f *File, from, to int64, leaves ...int) (rows []string, 
 				rows = append(rows, spell(b)...)
 			}
 		}
-		if err != io.EOF {
+		if !errors.Is(err, ErrEnd) {
 			return nil, err
 		}
 		chunk.Close()
@@ -144,7 +144,8 @@ func spellSlot(c *columnar.Column, slot int) string {
 	if c.Null(slot) {
 		return strings.Repeat("~", int(c.Leaf.MaxDef-c.Def[slot]))
 	}
-	value, n := c.Bytes(slot), int64(0)
+	var n int64
+	value := c.Bytes(slot)
 	switch c.Leaf.Width {
 	case 0:
 		return string(value)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"sort"
@@ -178,7 +177,7 @@ func (s *Summary) sample(c *cutter, seer observer, isDeep bool) (err error) {
 	var whole bool
 	for first := c.at; len(rows) <= sampleRows && (c.at-first < mostBytes || len(rows) < 2) && c.at-first < LongestRow && !whole; {
 		row, next, err := c.row(c.at)
-		if whole = err == io.EOF; err != nil && !whole {
+		if whole = errors.Is(err, ErrEnd); err != nil && !whole {
 			return err
 		}
 		if c.at = next; !whole && c.isRow(row.of(c.text)) {

@@ -7,7 +7,6 @@ package text
 import (
 	"bytes"
 	"errors"
-	"io"
 )
 
 // hasQuote reports whether a line has one. The lines between two drops must be asked about in order.
@@ -134,7 +133,7 @@ func (c *cutter) readsAsRows(from, beyond int) (bool, error) {
 	for seen := 0; seen < witnesses; {
 		row, next, err := c.row(from)
 		if err != nil {
-			return err == io.EOF, unlessFlaw(err)
+			return errors.Is(err, ErrEnd), unlessFlaw(err)
 		}
 		if line := bytes.Clone(row.of(c.text)); c.isRow(line) {
 			if cells, err = c.split(cells[:0], line, extent{0, int32(len(line))}, true); err != nil {
@@ -149,7 +148,7 @@ func (c *cutter) readsAsRows(from, beyond int) (bool, error) {
 }
 
 func unlessFlaw(err error) error {
-	if _, is := errors.AsType[*flaw](err); is || err == io.EOF {
+	if _, is := errors.AsType[*flaw](err); is || errors.Is(err, ErrEnd) {
 		return nil
 	}
 	return err

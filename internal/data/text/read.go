@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"io"
+	"errors"
 	"sync"
 	"unicode/utf8"
 
@@ -63,7 +63,7 @@ func (f *File) Scan(ctx context.Context, from, to int64, o ScanOptions) *Scan {
 	return &Scan{ctx: ctx, options: o, cutter: c}
 }
 
-// Next returns the next chunk, which has rows, or io.EOF.
+// Next returns the next chunk, which has rows, or ErrEnd.
 func (s *Scan) Next() (chunk *Chunk, err error) {
 	c := s.cutter
 	if !s.entered {
@@ -77,7 +77,7 @@ func (s *Scan) Next() (chunk *Chunk, err error) {
 			chunk.Close()
 		}
 	}
-	if err == io.EOF {
+	if errors.Is(err, ErrEnd) {
 		err = cmp.Or(c.leave(), err)
 	}
 	return nil, c.explain(s.ctx, c.dropped, err)
@@ -122,11 +122,11 @@ func (c *Chunk) Close() {
 	}
 }
 
-// Read replaces b's rows with the next: at most so many, and not many more than take so many bytes. It returns how many, or io.EOF.
+// Read replaces b's rows with the next: at most so many, and not many more than take so many bytes. It returns how many, or ErrEnd.
 // The columns of b are some leaves of the table's schema, in order, and the same in each call. Nothing else is parsed.
 func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, schema *columnar.Schema, leaves []int, rows, bytes int) (int, error) {
 	if c.read == c.Rows() {
-		return 0, io.EOF
+		return 0, ErrEnd
 	}
 	if c.parser == nil {
 		c.columns = columnsOf(schema, leaves, c.file.Readings)

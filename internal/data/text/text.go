@@ -142,6 +142,9 @@ func (e *Error) Error() string {
 	return fmt.Sprintf("%s, %s: %v", e.File, e.Place, e.Cause)
 }
 
+// ErrEnd says that there is no more. It is not io.EOF, which the error of a broken connection may wrap.
+var ErrEnd = errors.New("the text has ended")
+
 // A flaw is an Error that knows only its offset in the text that is at hand.
 type flaw struct {
 	at    int

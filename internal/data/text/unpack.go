@@ -13,7 +13,7 @@ import (
 // An unpacker turns stored bytes into text. Each byte of text has a place: its own offset if it is plain, and
 // otherwise that of the compressed block which has it. An unpacker begins with the first text whose place is not below some offset.
 type unpacker interface {
-	// more appends about so many bytes of text, or returns io.EOF. Either all of their places are below stop, or none is.
+	// more appends about so many bytes of text, or returns ErrEnd. Either all of their places are below stop, or none is.
 	more(text []byte, bytes int, stop int64) (_ []byte, place int64, _ error)
 	// reached returns an offset that is above all places so far.
 	reached() int64
@@ -48,6 +48,9 @@ func (p plain) reached() int64 { return p.in.at }
 
 func (p plain) more(text []byte, bytes int, stop int64) ([]byte, int64, error) {
 	place := p.in.at
+	if place >= p.in.Object.Size {
+		return text, place, ErrEnd
+	}
 	if place < stop {
 		bytes = int(min(int64(bytes), stop-place))
 	}

@@ -2,9 +2,10 @@ package scan
 
 import (
 	"context"
-	"io"
+	"errors"
 	"sync"
 
+	"lockstep/internal/data/text"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/split"
 )
@@ -18,7 +19,7 @@ func (s *sender) addText(ctx context.Context, in *Input, o Options) error {
 	defer chunks.Close()
 	for rows := (split.Span{To: in.From}); ; {
 		chunk, err := chunks.Next()
-		if err == io.EOF {
+		if errors.Is(err, text.ErrEnd) {
 			return nil
 		} else if err != nil {
 			return markFatal(ctx, err, in.URL)
