@@ -64,7 +64,7 @@ func (x *DictionaryEncoder) translate(values, scratch *Column) bool {
 	if !x.isInStep && len(x.fresh) == 0 && x.addKnown(indexes) {
 		return true
 	}
-	x.findFresh(indexes)
+	x.fresh, x.highest = mem.Records(mem.Resize(&x.fresh, len(indexes)), indexes, x.highest)
 	if x.Len()+len(x.fresh) != int(x.highest)+1 {
 		x.leaveStep()
 	}
@@ -93,15 +93,6 @@ func (x *DictionaryEncoder) addKnown(indexes []int32) (ok bool) {
 		x.Indexes = x.Indexes[:before]
 	}
 	return ok
-}
-
-func (x *DictionaryEncoder) findFresh(indexes []int32) {
-	fresh, n, highest := mem.Resize(&x.fresh, len(indexes)), 0, x.highest
-	for _, entry := range indexes {
-		fresh[n] = entry
-		n, highest = n+mem.Bit(entry > highest), max(highest, entry)
-	}
-	x.fresh, x.highest = fresh[:n], highest
 }
 
 // addEntries gives places to some of the vector's entries, which are distinct and have none.

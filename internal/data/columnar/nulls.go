@@ -22,11 +22,11 @@ func (c *Column) Spread(levels []byte, present int) {
 	data := c.Data[len(c.Data)-len(levels)*width:]
 	switch width {
 	case 1:
-		spreadFixed(data, levels, top, present, 0)
+		mem.Spread(data, levels, top, present, 0)
 	case 4:
-		spreadFixed(mem.View[uint32](data), levels, top, present, 0)
+		mem.Spread(mem.View[uint32](data), levels, top, present, 0)
 	case 8:
-		spreadFixed(mem.View[uint64](data), levels, top, present, 0)
+		mem.Spread(mem.View[uint64](data), levels, top, present, 0)
 	default:
 		for i := len(levels) - 1; i >= present; i-- {
 			slot := data[i*width : (i+1)*width]
@@ -43,15 +43,7 @@ func (c *Column) Spread(levels []byte, present int) {
 // SpreadIndexes is Spread for the last of c.Indexes, which has room for the nulls already.
 // They get the entry null.
 func (c *Column) SpreadIndexes(levels []byte, present int, null int32) {
-	spreadFixed(c.Indexes[len(c.Indexes)-len(levels):], levels, c.Leaf.MaxDef, present, null)
-}
-
-func spreadFixed[T uint8 | int32 | uint32 | uint64](values []T, levels []byte, top byte, present int, null T) {
-	for i := len(levels) - 1; i >= present; i-- {
-		has := mem.Bit(levels[i] == top)
-		present -= has
-		values[i] = (values[present]^null)&-T(has) ^ null
-	}
+	mem.Spread(c.Indexes[len(c.Indexes)-len(levels):], levels, c.Leaf.MaxDef, present, null)
 }
 
 // Present returns the values in a range of slots that are not null, as a
@@ -63,7 +55,7 @@ func (c *Column) Present(first, end int, scratch *Column) Column {
 		indexes := c.Indexes[first:end]
 		if levels != nil {
 			packed := mem.Resize(&scratch.Indexes, len(indexes))
-			indexes = packed[:copyPresent(packed, indexes, levels, top)]
+			indexes = packed[:mem.Compact(packed, indexes, levels, top)]
 		}
 		return Column{Leaf: c.Leaf, Dictionary: c.Dictionary, Indexes: indexes}
 	}
@@ -72,7 +64,7 @@ func (c *Column) Present(first, end int, scratch *Column) Column {
 		if levels != nil {
 			packed := mem.Resize(&scratch.Offsets, len(offsets))
 			packed[0] = offsets[0]
-			offsets = packed[:1+copyPresent(packed[1:], offsets[1:], levels, top)]
+			offsets = packed[:1+mem.Compact(packed[1:], offsets[1:], levels, top)]
 		}
 		return Column{Leaf: c.Leaf, Data: c.Data, Offsets: offsets}
 	}
@@ -83,11 +75,11 @@ func (c *Column) Present(first, end int, scratch *Column) Column {
 	packed, n := mem.Resize(&scratch.Data, len(data)), 0
 	switch width {
 	case 1:
-		n = copyPresent(packed, data, levels, top)
+		n = mem.Compact(packed, data, levels, top)
 	case 4:
-		n = copyPresent(mem.View[uint32](packed), mem.View[uint32](data), levels, top)
+		n = mem.Compact(mem.View[uint32](packed), mem.View[uint32](data), levels, top)
 	case 8:
-		n = copyPresent(mem.View[uint64](packed), mem.View[uint64](data), levels, top)
+		n = mem.Compact(mem.View[uint64](packed), mem.View[uint64](data), levels, top)
 	default:
 		for i, level := range levels {
 			copy(packed[n*width:], data[i*width:(i+1)*width])
@@ -95,13 +87,4 @@ func (c *Column) Present(first, end int, scratch *Column) Column {
 		}
 	}
 	return Column{Leaf: c.Leaf, Data: packed[:n*width]}
-}
-
-func copyPresent[T any](dst, src []T, levels []byte, top byte) (n int) {
-	src = src[:len(levels)]
-	for i, level := range levels {
-		dst[n] = src[i]
-		n += mem.Bit(level == top)
-	}
-	return n
 }

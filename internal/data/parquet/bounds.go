@@ -80,17 +80,34 @@ func addNumbers[T columnar.Number](b *bounds, values *columnar.Column) {
 
 func (b *bounds) addStrings(values *columnar.Column) {
 	b.begin(values)
-	low, high := mem.Head(b.least), mem.Head(b.greatest)
-	for i := range values.Slots() {
-		v := values.Bytes(i)
-		h := mem.Head(v)
-		if h <= low && bytes.Compare(v, b.least) < 0 {
-			b.least, low = setBound(b.least, v), h
+	var buffer [256]int32
+	for first, n := 0, values.Slots(); first < n; first += len(buffer) {
+		end := min(first+len(buffer), n)
+		var doubtful []int32
+		if values.Leaf.Width == 0 {
+			doubtful = mem.NotBetween(buffer[:], values.Data, values.Offsets[first:end+1], b.least, b.greatest)
+		} else {
+			doubtful = b.notBetween(buffer[:0], values, first, end)
 		}
-		if h >= high && bytes.Compare(v, b.greatest) > 0 {
-			b.greatest, high = setBound(b.greatest, v), h
+		for _, i := range doubtful {
+			if v := values.Bytes(first + int(i)); bytes.Compare(v, b.least) < 0 {
+				b.least = setBound(b.least, v)
+			} else if bytes.Compare(v, b.greatest) > 0 {
+				b.greatest = setBound(b.greatest, v)
+			}
 		}
 	}
+}
+
+// notBetween is mem.NotBetween for values of one width.
+func (b *bounds) notBetween(dst []int32, values *columnar.Column, first, end int) []int32 {
+	low, high := mem.Head(b.least), mem.Head(b.greatest)
+	for i := first; i < end; i++ {
+		if h := mem.Head(values.Bytes(i)); h <= low || h >= high {
+			dst = append(dst, int32(i-first))
+		}
+	}
+	return dst
 }
 
 func (b *bounds) addDecimals(values *columnar.Column) {

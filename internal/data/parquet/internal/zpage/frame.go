@@ -11,7 +11,7 @@
 //	sequences.go  the matches, in the format's codes
 //	fse.go        the tables for those codes
 //
-// Four kernels are in assembly for amd64. Each has a twin in Go that gives the same bytes.
+// Five kernels are in assembly for amd64. Each has a twin in Go that gives the same bytes.
 package zpage
 
 import (

@@ -5,6 +5,8 @@ import "golang.org/x/sys/cpu"
 // The assembly checks no bounds. It is given the same buffers as its twins, which do, and the tests run both.
 var useAssembly = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
 
+var useAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
+
 func match(m *matcher, literals, plain []byte, texts []text, items []item, first uint32) int {
 	if useAssembly {
 		return matchAVX2(m, literals, plain, texts, items, first)
@@ -13,11 +15,27 @@ func match(m *matcher, literals, plain []byte, texts []text, items []item, first
 }
 
 func huffman(w *bitWriter, src []byte, table *huffmanTable) (lengths uint64) {
-	if useAssembly {
-		return huffmanBMI2(w, src, table)
+	if !useAssembly {
+		return huffmanInGo(w, src, table)
 	}
-	return huffmanInGo(w, src, table)
+	if rest := len(src) % (64 * codesAtOnce); useAVX512 && rest < len(src) {
+		lengths, src = huffmanAVX512(w, src[rest:], table, &streamOrder), src[:rest]
+	}
+	return lengths | huffmanBMI2(w, src, table)
 }
+
+// streamOrder arranges 64 bytes so that the last comes first once they have been widened, which takes eight at a time from each half of a lane.
+var streamOrder = func() (order [64]byte) {
+	for i := range order {
+		order[i] = byte(63 - (i/8%2*32 + i/16*8 + i%8))
+	}
+	return order
+}()
+
+// huffmanAVX512 takes a positive multiple of 64 bytes.
+//
+//go:noescape
+func huffmanAVX512(w *bitWriter, src []byte, table *huffmanTable, order *[64]byte) (lengths uint64)
 
 func code(all []coded, sequences []sequence, counts *codeCounts) {
 	for useAssembly && len(sequences) > 0 {

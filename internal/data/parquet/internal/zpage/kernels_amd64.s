@@ -57,6 +57,111 @@ done:
 	MOVQ R10, lengths+40(FP)
 	RET
 
+// This looks the bytes of Z0 up in a table of four registers. K1 has their top bits.
+#define LOOK_UP(a, b, c, d, out) \
+	VMOVDQA64 Z0, out; \
+	VMOVDQA64 Z0, Z3; \
+	VPERMI2B  b, a, out; \
+	VPERMI2B  d, c, Z3; \
+	VMOVDQU8  Z3, K1, out
+
+// This joins the 32 codes of a register four by four, and stores their bits and their lengths.
+#define JOIN_CODES(z, at) \
+	VPSRLW    $12, z, Z3; \
+	VPANDD    Z24, z, z; \
+	VPSADBW   Z25, Z3, Z6; \
+	VMOVDQU64 Z6, (at+128)(R12); \
+	VPANDD    Z26, Z3, Z6; \
+	VPMADDWD  Z27, Z3, Z3; \
+	VPSRLD    $16, z, Z7; \
+	VPSLLVD   Z6, Z7, Z7; \
+	VPTERNLOGD $0xf8, Z26, z, Z7; \
+	VPANDQ    Z28, Z3, Z3; \
+	VPSRLQ    $32, Z7, z; \
+	VPSLLVQ   Z3, z, z; \
+	VPTERNLOGQ $0xf8, Z28, Z7, z; \
+	VMOVDQU64 z, at(R12)
+
+#define PUT_JOINED(at) \
+	SHLXQ CX, at(R13), BX; \
+	ADDL  (at+128)(R13), CX; \
+	ORQ   BX, R9; \
+	FLUSH
+
+#define PUT_FOUR_JOINED(at) \
+	PUT_JOINED(at); \
+	PUT_JOINED((at+8)); \
+	PUT_JOINED((at+16)); \
+	PUT_JOINED((at+24))
+
+// func huffmanAVX512(w *bitWriter, src []byte, table *huffmanTable, order *[64]byte) (lengths uint64)
+TEXT ·huffmanAVX512(SB), 0, $576-56
+	MOVQ w+0(FP), R11
+	MOVQ src_base+8(FP), SI
+	MOVQ src_len+16(FP), DX
+	MOVQ table+32(FP), R8
+	MOVQ order+40(FP), AX
+	LOAD_WRITER(R11)
+	VMOVDQU64 (AX), Z29
+	VMOVDQU64 (huffmanTable_low+0)(R8), Z16
+	VMOVDQU64 (huffmanTable_low+64)(R8), Z17
+	VMOVDQU64 (huffmanTable_low+128)(R8), Z18
+	VMOVDQU64 (huffmanTable_low+192)(R8), Z19
+	VMOVDQU64 (huffmanTable_high+0)(R8), Z20
+	VMOVDQU64 (huffmanTable_high+64)(R8), Z21
+	VMOVDQU64 (huffmanTable_high+128)(R8), Z22
+	VMOVDQU64 (huffmanTable_high+192)(R8), Z23
+	MOVL      $0x0fff0fff, AX
+	VPBROADCASTD AX, Z24
+	VPXORD    Z25, Z25, Z25
+	VPTERNLOGD $0xff, Z30, Z30, Z30 // the least high byte so far
+	VPSRLD    $16, Z30, Z26
+	VPSRLW    $15, Z30, Z27
+	VPSRLQ    $32, Z30, Z28
+
+	// The joined codes go to the buffer at R12, while those of the turn before are written from the one at R13.
+	LEAQ 63(SP), R12
+	ANDQ $-64, R12
+	LEAQ 256(R12), R13
+	MOVQ DX, R10
+
+loop:
+	VPERMB   -64(SI)(DX*1), Z29, Z0
+	VPMOVB2M Z0, K1
+	LOOK_UP(Z16, Z17, Z18, Z19, Z1)
+	LOOK_UP(Z20, Z21, Z22, Z23, Z2)
+	VPMINUB    Z2, Z30, Z30
+	VPUNPCKLBW Z2, Z1, Z4
+	VPUNPCKHBW Z2, Z1, Z5
+	JOIN_CODES(Z4, 0)
+	JOIN_CODES(Z5, 64)
+	CMPQ DX, R10
+	JEQ  next
+
+put:
+	PUT_FOUR_JOINED(0)
+	PUT_FOUR_JOINED(32)
+	PUT_FOUR_JOINED(64)
+	PUT_FOUR_JOINED(96)
+
+next:
+	MOVQ R12, AX
+	MOVQ R13, R12
+	MOVQ AX, R13
+	SUBQ $64, DX
+	JG   loop
+	JEQ  put
+
+	STORE_WRITER(R11)
+	VPTESTNMB Z30, Z30, K1
+	XORL      AX, AX
+	MOVL      $const_noCode, BX
+	KORTESTQ  K1, K1
+	CMOVLNE   BX, AX
+	MOVQ      AX, lengths+48(FP)
+	VZEROUPPER
+	RET
+
 // This is fseTable.step for the sequence at SI.
 #define FSE_STEP(kind, state) \
 	MOVBLZX (coded_codes+kind)(SI), AX; \

@@ -13,9 +13,11 @@ func FuzzTheAssemblyGivesTheBytesOfItsTwins(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		pages := drawColumn(seed)
 		byDefault := compressAll(pages)
-		defer func(was bool) { useAssembly = was }(useAssembly)
-		if useAssembly = false; !slices.EqualFunc(byDefault, compressAll(pages), bytes.Equal) {
-			t.Fatal("the frames differ")
+		defer func(all, wide bool) { useAssembly, useAVX512 = all, wide }(useAssembly, useAVX512)
+		for _, without := range []*bool{&useAVX512, &useAssembly} {
+			if *without = false; !slices.EqualFunc(byDefault, compressAll(pages), bytes.Equal) {
+				t.Fatal("the frames differ")
+			}
 		}
 	})
 }

@@ -21,7 +21,11 @@ const (
 	noCode = 1 << 20
 )
 
-type huffmanTable [256]struct{ code, bits uint32 }
+type huffmanTable struct {
+	codes [256]struct{ code, bits uint32 }
+	// These are the two bytes of each code with its length from bit 12, or zero.
+	low, high [256]byte
+}
 
 // A literalCoder keeps its Huffman table from block to block, so that bytes are seldom counted.
 type literalCoder struct {
@@ -80,9 +84,9 @@ func (c *literalCoder) assignCodes(library *huff0.Scratch) {
 	var ofLength, next [longestCode + 1]uint32
 	// The size of bytes that come 8, 128, 2048... times has their lengths as its hexadecimal digits.
 	const digits = 6
-	for first := 0; first < len(c.table); first += digits {
+	for first := 0; first < len(c.table.codes); first += digits {
 		var counts [256]uint32
-		some := c.table[first:min(first+digits, len(c.table))]
+		some := c.table.codes[first:min(first+digits, len(c.table.codes))]
 		for i := range some {
 			counts[first+i] = uint32(8*mem.Bit(c.seen[first+i])) << (4 * i)
 		}
@@ -97,11 +101,13 @@ func (c *literalCoder) assignCodes(library *huff0.Scratch) {
 	for n, code := longestCode, uint32(0); n > 0; n-- {
 		next[n], code = code, (code+ofLength[n])>>1
 	}
-	for b := range c.table {
-		if e := &c.table[b]; e.bits != noCode {
+	for b := range c.table.codes {
+		e := &c.table.codes[b]
+		if e.bits != noCode {
 			e.code = next[e.bits]
 			next[e.bits]++
 		}
+		c.table.low[b], c.table.high[b] = byte(e.code), byte(e.code>>8|e.bits<<4)
 	}
 }
 
@@ -142,7 +148,7 @@ func (c *literalCoder) section(dst, literals []byte) (out []byte, streams int, c
 		some := literals[i*quarter : min((i+1)*quarter, len(literals))]
 		w, whole := newBitWriter(out, 2*len(some)), len(some)-len(some)%codesAtOnce
 		for j := len(some) - 1; j >= whole; j-- { // A stream is read from its end.
-			e := c.table[some[j]]
+			e := c.table.codes[some[j]]
 			lengths |= uint64(e.bits)
 			w.put(uint64(e.code), uint64(e.bits%noCode))
 		}
@@ -167,7 +173,7 @@ func huffmanInGo(w *bitWriter, src []byte, table *huffmanTable) (lengths uint64)
 	buffer, at, held, n := w.buffer, w.at, w.held, w.n
 	for ; len(src) >= codesAtOnce; src = src[:len(src)-codesAtOnce] {
 		b := (*[codesAtOnce]byte)(src[len(src)-codesAtOnce:])
-		e4, e3, e2, e1, e0 := &table[b[4]], &table[b[3]], &table[b[2]], &table[b[1]], &table[b[0]]
+		e4, e3, e2, e1, e0 := &table.codes[b[4]], &table.codes[b[3]], &table.codes[b[2]], &table.codes[b[1]], &table.codes[b[0]]
 		held, n = held|uint64(e4.code)<<(n&63), n+uint64(e4.bits)
 		held, n = held|uint64(e3.code)<<(n&63), n+uint64(e3.bits)
 		held, n = held|uint64(e2.code)<<(n&63), n+uint64(e2.bits)
