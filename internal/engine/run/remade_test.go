@@ -165,6 +165,7 @@ func TestAMorselThatIsMadeAgainWithOtherMemoryCoresAndBatchesIsTheSame(t *testin
 		"a large limit with ties":   "SELECT t.id, t.a FROM t JOIN few ON t.g % 100 = few.id % 100 AND few.id * (" + all + ") < 9000 ORDER BY t.g % 3 LIMIT 18000",
 		"a sort with ties":          "SELECT * FROM t ORDER BY k",
 		"a heavy key":               "SELECT t.*, u.a FROM t FULL JOIN u ON t.k = u.id",
+		"elements":                  "SELECT * FROM (SELECT k, a, unnest(range(g % 4)) AS n FROM t) x FULL JOIN u ON x.k + n = u.id",
 		"constant rows":             "SELECT t.id, t.a, v.n FROM t FULL JOIN (VALUES (1, 10), (2, 20), (3, 30)) v(g, n) ON t.g = v.g",
 		"distinct keys":             "SELECT * FROM t WHERE k IN (SELECT k FROM u)",
 		"rows without a key":        "SELECT * FROM (SELECT id, k + 1 AS k, a FROM t WHERE " + all + " > 200) x FULL JOIN u ON x.k = u.id",
