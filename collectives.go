@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"lockstep/internal/exchange"
 	"lockstep/internal/net/route"
@@ -248,6 +249,10 @@ func handlerOf(h func(context.Context, Rank, []byte) ([]byte, error)) exchange.H
 func (r *Round) Call(ctx context.Context, to Rank, request []byte) (reply []byte, err error) {
 	return r.r.Call(ctx, wire.Rank(to), request)
 }
+
+// Latency returns about how long a call takes, however small, while some of this rank's go through the store. That is
+// a fraction of a second on a few workers and several seconds on a thousand, so make many calls at once. On links it is zero.
+func (r *Round) Latency() time.Duration { return r.r.Latency() }
 
 // Incarnation numbers the newest worker of a rank that this one knows of. A replacement has a higher number.
 // Calls are checked by it. A program that passes messages on for others can send it along, to check them at their end too.

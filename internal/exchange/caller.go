@@ -139,7 +139,7 @@ func (c *caller) restart(to wire.Rank) {
 func (c *caller) tick() {
 	for tried := 0; c.awaited > 0 && tried < c.Ranks; tried++ {
 		c.lastQueried = (c.lastQueried + 1) % c.Ranks
-		if s := &c.servers[c.lastQueried]; s.open != nil && c.now >= s.queryAt {
+		if s := &c.servers[c.lastQueried]; s.open != nil && c.now >= s.queryAt+c.patience(wire.Rank(c.lastQueried)) {
 			c.query(wire.Rank(c.lastQueried))
 			return
 		}

@@ -25,6 +25,8 @@ type Config struct {
 	// discards those that were acknowledged, and if a replacement then needs
 	// them, the attempt fails.
 	ReplayBuffer int64
+	// FarRoundTrip is about how long a call takes through the store.
+	FarRoundTrip time.Duration
 	// Audit adds an event for each peer whose batches, requests or replies are accepted or dropped.
 	// Off by default: see lockstep.Job.Events.
 	Audit bool
@@ -84,6 +86,9 @@ type endpoint struct {
 	here   position           // the open operation
 	tag    uint64             // what its streams' digests begin with
 	roster []wire.Incarnation // each rank's holder, or zero before one is known
+	// far has, by rank, whether its frames go through the store. They wait there, in nobody's way, and a round trip
+	// is long. So no window holds them back, only memory, and they are asked about seldom.
+	far    []bool
 	failed *Failure
 	audit  auditFilter
 	// disagreement, if not nil, is how the attempt will fail at failAt.

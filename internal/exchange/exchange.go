@@ -133,6 +133,16 @@ func (x *Exchange) Deliver(f wire.Frame) {
 // Lost is Machine.Lost.
 func (x *Exchange) Lost(r wire.Rank) { x.do(func() { x.m.Lost(r) }) }
 
+// SetFar is Machine.SetFar.
+func (x *Exchange) SetFar(far []bool) { x.do(func() { x.m.SetFar(far) }) }
+
+// HasFar reports whether any rank's frames go through the store.
+func (x *Exchange) HasFar() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return slices.Contains(x.m.far, true)
+}
+
 // Meet is Machine.Meet.
 func (x *Exchange) Meet(p wire.Peer) { x.do(func() { x.m.Meet(p) }) }
 

@@ -17,6 +17,8 @@ const (
 	// overcommit is how many windows a receiver grants at once, since some of its
 	// senders are busy with others.
 	overcommit = 4
+	// farStreams through the store can take all of a receiver's credit.
+	farStreams = 8
 )
 
 func cost(size int) int64 { return int64(size) + frameCost }
@@ -81,25 +83,34 @@ func (fc *flowControl) canGrant() bool {
 func (fc *flowControl) worthGranting() bool { return fc.inFlight <= (overcommit-1)*fc.window }
 
 // grant gives a stream up to a window of credit, and returns for how many more batches.
-func (fc *flowControl) grant(c *credit, now time.Duration) (batches int) {
-	for c.wantsMore() && c.reserved < fc.window && fc.held < fc.limit {
+// A far sender's is as much as memory allows a few streams, and does not count as in flight.
+func (fc *flowControl) grant(c *credit, far bool, now time.Duration) (batches int) {
+	most := fc.window
+	if far {
+		most = max(most, fc.limit/farStreams)
+	}
+	for c.wantsMore() && c.reserved < most && fc.held < fc.limit {
 		size := cost(int(c.offered[c.granted]))
 		c.granted, c.grantedAt = c.granted+1, now
 		fc.reserve(c, size)
-		fc.addInFlight(c, size)
+		if !far {
+			fc.addInFlight(c, size)
+		}
 		batches++
 	}
 	return batches
 }
 
 // arrived charges for a stream's next batch, in place of what was reserved for it.
-func (fc *flowControl) arrived(c *credit, size int, now time.Duration) {
+func (fc *flowControl) arrived(c *credit, size int, far bool, now time.Duration) {
 	if c.granted > 0 {
 		reserved := cost(int(c.offered[0]))
 		c.granted--
 		fc.reserve(c, -reserved)
 		fc.addInFlight(c, -min(reserved, c.inFlight))
-		fc.rtt.sample(now - c.grantedAt)
+		if !far {
+			fc.rtt.sample(now - c.grantedAt)
+		}
 	}
 	if len(c.offered) > 0 {
 		c.offered = c.offered[1:]

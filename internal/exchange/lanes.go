@@ -118,6 +118,9 @@ func (ls *lanes) advance(to wire.Rank) {
 	for l.small.Len() > 0 && ls.maySend(to) {
 		ls.transmit(l.small.Front().Value.(*parcel), 0)
 	}
+	for l.large.Len() > 0 && ls.maySend(to) && ls.far[to] {
+		ls.transmit(l.large.Front().Value.(*parcel), 0)
+	}
 	if l.large.Len() > 0 && ls.maySend(to) {
 		ls.ready.add(to, l.large.Front().Value.(*parcel).Kind)
 	}
@@ -149,6 +152,9 @@ func (ls *lanes) transmit(m *parcel, marker uint32) {
 	ls.withdraw(m)
 	l := ls.to[m.to]
 	l.sent += uint64(cost(len(m.Payload)))
+	if ls.far[m.to] {
+		l.marked, l.acked = l.sent, l.sent
+	}
 	stateful := m.Flags & wire.Stateful
 	m.Flags, m.Marker, m.Offset = stateful|wire.Merge, marker, l.sent
 	if marker != 0 || l.sent-l.marked >= ls.share()/2 || ls.isFull(l) {
@@ -187,7 +193,7 @@ func (ls *lanes) onLoss(to wire.Rank) {
 	}
 }
 
-// restart forgets what was sent to a rank's last holder.
+// restart stops waiting for what was sent to a rank: it has a new holder, or has become far.
 func (ls *lanes) restart(to wire.Rank) {
 	if l := ls.to[to]; l != nil {
 		l.marked, l.acked = l.sent, l.sent

@@ -25,7 +25,7 @@ type Machine struct {
 // NewMachine returns a machine that knows no peer and is in no round.
 func NewMachine(c Config) *Machine {
 	m := &Machine{
-		endpoint: endpoint{Config: c, roster: make([]wire.Incarnation, c.Ranks), audit: auditFilter{replaced: make([]bool, c.Ranks)}},
+		endpoint: endpoint{Config: c, roster: make([]wire.Incarnation, c.Ranks), far: make([]bool, c.Ranks), audit: auditFilter{replaced: make([]bool, c.Ranks)}},
 		out:      sender{pacer: pacer{window: c.Window}},
 		early:    earlyFrames{limit: c.ReceiveBuffer, frames: map[position][]earlyFrame{}},
 		hints:    make(lossHints, c.Ranks),
@@ -195,6 +195,16 @@ func (m *Machine) Lost(r wire.Rank) {
 	m.in.probe(r)
 	m.caller.query(r)
 	m.lanes.onLoss(r)
+}
+
+// SetFar says, by rank, whose frames go through the store from now on.
+func (m *Machine) SetFar(far []bool) {
+	copy(m.far, far)
+	for to, l := range m.lanes.to {
+		if l != nil && far[to] {
+			m.lanes.restart(wire.Rank(to))
+		}
+	}
 }
 
 // Tick tells the machine the time, and lets it follow up on what is overdue.

@@ -31,7 +31,7 @@ func newReceiver(e *endpoint, t route.Topology, rtt rttEstimate) receiver {
 	return receiver{
 		endpoint: e, streams: make([]*receiveStream, e.Ranks), waiting: newRotation(e.Self.Rank, t), grants: grants,
 		flow:     flowControl{limit: e.ReceiveBuffer / 2, window: e.Window, rtt: rtt},
-		recovery: lossRecovery{grants: grants, ranks: e.Ranks, lastProbed: int(e.Self.Rank)},
+		recovery: lossRecovery{grants: grants, ranks: e.Ranks, patience: e.patience, lastProbed: int(e.Self.Rank)},
 	}
 }
 
@@ -110,7 +110,7 @@ func (in *receiver) onData(f *wire.Frame, sum uint64) {
 func (in *receiver) accept(f *wire.Frame, s *receiveStream) {
 	d := f.Data()
 	s.accept(d)
-	in.flow.arrived(&s.credit, len(d.Batch), in.now)
+	in.flow.arrived(&s.credit, len(d.Batch), in.far[s.from], in.now)
 	in.recovery.onBatch(s, in.now)
 	in.Batches = append(in.Batches, Batch{From: s.from, Data: d.Batch})
 	in.recordOnce(event.Used, f, "")
@@ -184,7 +184,7 @@ func (in *receiver) grantTo(from wire.Rank) {
 	if s == nil {
 		return
 	}
-	batches := in.flow.grant(&s.credit, in.now)
+	batches := in.flow.grant(&s.credit, in.far[from], in.now)
 	if batches > 0 {
 		in.grants.add(s, 0)
 	}

@@ -15,6 +15,7 @@ import (
 type lossRecovery struct {
 	grants     *grantQueue // Probes and requests are flags on a Grant.
 	ranks      int
+	patience   func(wire.Rank) time.Duration
 	heardAt    time.Duration // when the operation opened, or last got a batch
 	lastProbed int           // the rank at which probeSome stopped
 }
@@ -49,7 +50,7 @@ func (r *lossRecovery) probe(s *receiveStream) {
 // onOverdue probes a stream, unless a timer has done so lately.
 func (r *lossRecovery) onOverdue(s *receiveStream, now time.Duration) {
 	if now >= s.recovery.nextProbe {
-		s.recovery.nextProbe = now + probeGap*time.Duration(r.ranks)
+		s.recovery.nextProbe = now + probeGap*time.Duration(r.ranks) + r.patience(s.from)
 		r.probe(s)
 	}
 }
@@ -62,7 +63,7 @@ func (r *lossRecovery) stalled(unfinished int, now time.Duration) bool {
 func (r *lossRecovery) probeSome(streams []*receiveStream, now time.Duration) {
 	for tried, probes := 0, 0; tried < r.ranks && probes < probesPerTick; tried++ {
 		r.lastProbed = (r.lastProbed + 1) % r.ranks
-		if s := streams[r.lastProbed]; s != nil && now >= s.recovery.nextProbe {
+		if s := streams[r.lastProbed]; s != nil && now >= max(s.recovery.nextProbe, r.heardAt+r.patience(s.from)) {
 			r.onOverdue(s, now)
 			probes++
 		}

@@ -207,7 +207,9 @@ func (out *sender) flush() {
 
 func (out *sender) transmit(s *sendStream) {
 	d := s.takeData()
-	d.Marker = out.pacer.send(cost(len(d.Batch)), out.now)
+	if !out.far[s.to] {
+		d.Marker = out.pacer.send(cost(len(d.Batch)), out.now)
+	}
 	if out.replay.wantsAcks() {
 		d.Flags |= wire.AckRequest
 	} else if s.mergeable && d.Marker == 0 {

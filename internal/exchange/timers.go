@@ -1,6 +1,10 @@
 package exchange
 
-import "time"
+import (
+	"time"
+
+	"lockstep/internal/proto/wire"
+)
 
 // All of the exchange's timers. None of them matters to correctness.
 const (
@@ -23,6 +27,9 @@ const (
 	// probesPerTick is about the streams that one corner of a large grid carries to a rank.
 	probesPerTick = 32
 
+	// farPatience is long since the store's route reports its losses, and a question may cost requests.
+	farPatience = 2 * time.Second
+
 	// disagreementGrace is how long a stream that can never come is left to the coordinator. Most
 	// often the ranks have called different collectives, which it can name and a redo cannot cure.
 	disagreementGrace = 5 * time.Second
@@ -34,6 +41,14 @@ const (
 
 // queryGap is how long a rank waits for another's reply or Echo before it asks about it, and then between two questions.
 func (c *Config) queryGap() time.Duration { return stallTimeout + probeGap*time.Duration(c.Ranks) }
+
+// patience returns how much longer a rank is waited for, before any question, because it is far.
+func (e *endpoint) patience(r wire.Rank) time.Duration {
+	if e.far[r] {
+		return farPatience + e.FarRoundTrip
+	}
+	return 0
+}
 
 // rttEstimate is the round-trip time of the slower frames: it rises fast and
 // falls slowly.

@@ -72,6 +72,9 @@ type coordinatorClient struct {
 	// ahead is called if the job is still being planned, which it is until planning ends.
 	ahead func(planning context.Context, _ *control.Ahead)
 
+	// reconnected, if not nil, is called when messages may have been lost with a connection.
+	reconnected func()
+
 	// inbox has what coordinators send, in order.
 	inbox   chan control.Down
 	readers sync.WaitGroup
@@ -269,6 +272,9 @@ func (c *coordinatorClient) use(ctx context.Context, conn *controlConn) {
 	})
 	if outcome != nil {
 		c.send(*outcome)
+	}
+	if c.reconnected != nil {
+		c.reconnected()
 	}
 }
 

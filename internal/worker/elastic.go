@@ -136,6 +136,7 @@ func (w *worker) avoid(ranks []wire.Rank) {
 		m.Avoid(ranks)
 	}
 	w.detours.ranks = ranks
+	w.stored.Avoid(ranks)
 }
 
 func (w *worker) setMesh(m *mesh.Mesh) {

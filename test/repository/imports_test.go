@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/coordinator/detector"},
 	{"internal/exchange", "internal/platform/launch", "internal/proto/control"},
 	{"internal/net/mesh", "internal/joblog", "internal/python/library"},
-	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/report"},
+	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/net/storeroute", "internal/report"},
 	{"internal/net/punch", "internal/net/listener", "internal/net/route"},
 	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "internal/exactjson", "store"},
 	{"internal/proto/wire", "internal/awserror", "internal/backlog", "internal/build", "internal/collector", "internal/limits", "internal/net/descriptors", "internal/proc", "internal/watchdog", "python"},

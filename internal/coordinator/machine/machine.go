@@ -221,6 +221,8 @@ func (m *Machine) Message(c Conn, up control.Up) {
 		m.onHeartbeat(r, up.Attempt, up.Heartbeat)
 		m.onCalls(r, up.Attempt, up.Heartbeat.Calls)
 	case m.phase == over:
+	case up.Pointers != nil:
+		m.passOn(r, up.Pointers)
 	case up.Ask != nil:
 		m.onAsk(r, up.Attempt, *up.Ask)
 	case up.Done != nil:

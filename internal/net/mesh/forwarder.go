@@ -34,6 +34,7 @@ type forwarder struct {
 	parkTimer  *timer
 	corner     *corner
 	delays     *delayMeter
+	overflow   *overflow
 	traffic    traffic
 	absent     []wire.Rank // as Mesh.Avoid was last told
 }
@@ -83,7 +84,9 @@ func (f *routedFrame) inChannel() (*virtualChannel, int) {
 }
 
 // isRoutable reports whether f is more than a message to the other end of one link.
-func (f *routedFrame) isRoutable() bool { return f.Kind < wire.FirstLinkKind || f.Kind == wire.Loss }
+func (f *routedFrame) isRoutable() bool {
+	return f.Kind < wire.FirstLinkKind || f.Kind == wire.Loss || f.Kind == wire.Timing
+}
 
 func newForwarder(c *clock, r *roster, routes *routeTable, links *transport, fence func(wire.Peer) bool, config Config) *forwarder {
 	fw := &forwarder{
@@ -93,6 +96,8 @@ func newForwarder(c *clock, r *roster, routes *routeTable, links *transport, fen
 		backlogs: make([]backlog, len(r.neighbours)),
 	}
 	fw.lossTimer, fw.delays = newTimer(fw.reportLosses), newDelayMeter(c, r, links, fw.avoid)
+	fw.overflow = newOverflow(c, r, routes, config)
+	fw.overflow.send, fw.overflow.lost = fw.route, fw.routeIsSlow
 	fw.parkTimer, fw.corner = newTimer(fw.park), newCorner(c, r, routes, links, fw.delays)
 	return fw
 }
@@ -115,6 +120,10 @@ func (fw *forwarder) route(f routedFrame) {
 	next := fw.roster.peers[fw.routes.NextFor(f.Kind, f.To.Rank)]
 	if f.source != nil {
 		next = fw.roster.peers[fw.routes.NextAlong(f.source.peer.axis, f.To.Rank)]
+	}
+	if fw.overflow.takes(next, &f) {
+		fw.store(f)
+		return
 	}
 	l := fw.routes.best(next)
 	if l == nil {
@@ -147,6 +156,15 @@ func (fw *forwarder) route(f routedFrame) {
 	if l.dirty || l.full || len(ch.blocked) > 0 { // Otherwise the frame is held, and the ping waits for its release.
 		fw.delays.measure(l)
 	}
+}
+
+// store sends a frame the rest of its way through the store.
+func (fw *forwarder) store(f routedFrame) {
+	var left func()
+	if f.source != nil {
+		left = func() { fw.links.inbox.postItem(inboxItem{call: func() { fw.release(&f) }}) }
+	}
+	fw.overflow.store.Send(f.Frame, left)
 }
 
 // isShortOfCredit reports whether the rank that f came from will soon have to wait.
@@ -267,6 +285,13 @@ func (fw *forwarder) linkBroke(l *link) {
 	fw.lossTimer.setBy(fw.now + lossDelay)
 }
 
+// routeIsSlow has what has left on the route to p reported as lost, so that it is sent again by a quicker one.
+func (fw *forwarder) routeIsSlow(p *peer) {
+	fw.unreported = append(fw.unreported, flow{fw.roster.self.Rank, p.Rank})
+	fw.divert(fw.routes.best(p), func(f flow) bool { return f.to == p.Rank || fw.roster.corners() != nil })
+	fw.lossTimer.setBy(fw.now)
+}
+
 // avoid keeps frames away from the corners that are absent or slow now. What such a corner has been given for others counts as lost.
 func (fw *forwarder) avoid() {
 	avoided := make([]bool, fw.roster.Ranks)
@@ -321,7 +346,7 @@ func (fw *forwarder) reportLoss(f flow) {
 		return
 	}
 	next := fw.roster.peers[fw.routes.Next(f.to)]
-	if fw.routes.Has(next.Rank) {
+	if fw.routes.Has(next.Rank) || fw.routes.isStranded(next) {
 		fw.lost(f.to)
 		fw.sendLoss(f.to, f.from)
 	} else if b := &fw.backlogs[next.index]; !slices.Contains(b.losses, f.to) {

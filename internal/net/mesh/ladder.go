@@ -47,6 +47,9 @@ func (l *ladder) advance(p *peer) error {
 	if l.paths.mayBeOneWay(p) {
 		l.tunnels.awaitInvitation(p)
 	}
+	if l.routes.sparesForwarders(p) && !l.roster.self.couldLink(p) {
+		l.tryTunnel(p)
+	}
 	if l.routes.multiHop(p) != nil || l.awaitHandshake(p) {
 		return nil
 	}
@@ -102,9 +105,7 @@ func (l *ladder) tryTunnel(p *peer) {
 // tunnelDue returns when to use a relay for p: at once if nothing else could ever
 // work, and otherwise when nothing else has for a while.
 func (l *ladder) tunnelDue(p *peer) moment {
-	self := l.roster.self
-	couldForward := func(q *peer) bool { return !q.isRegistered() || self.couldLink(q) && q.couldLink(p) }
-	if !self.couldLink(p) && !slices.ContainsFunc(l.roster.axes[p.axis], couldForward) {
+	if l.needsRelay(p) || l.routes.sparesForwarders(p) && !l.roster.self.couldLink(p) {
 		return l.now
 	}
 	since, activeAt := l.routes.waitingSince(p), l.routes.progressAt
@@ -112,6 +113,19 @@ func (l *ladder) tunnelDue(p *peer) moment {
 		activeAt = l.now
 	}
 	return min(max(since+l.tunnelDelay(p), activeAt+relayAfter), since+relayLimit)
+}
+
+// needsRelay reports whether the roster rules out a link and a multi-hop route to p.
+func (l *ladder) needsRelay(p *peer) bool {
+	self := l.roster.self
+	couldForward := func(q *peer) bool { return !q.isRegistered() || self.couldLink(q) && q.couldLink(p) }
+	return !self.couldLink(p) && !slices.ContainsFunc(l.roster.axes[p.axis], couldForward)
+}
+
+// isStranded reports whether only the store is left for a neighbour that has no route.
+func (l *ladder) isStranded(p *peer) bool {
+	waited := l.routes.Waited(p.Rank, l.now)
+	return waited > l.timeout(p.Rank) || l.dialer.hasStalled(p) && waited > strandedAfter || !l.tunnels.hasRelays() && l.needsRelay(p)
 }
 
 // tunnelDelay returns how long the better routes to p may take.
@@ -123,10 +137,12 @@ func (l *ladder) tunnelDelay(p *peer) time.Duration {
 }
 
 // timeout returns how long it takes to try every way to a neighbour. The mesh goes
-// on trying after that, but reports the neighbour as unreachable.
+// on trying after that, but turns to the store, or else reports the neighbour as unreachable.
 func (l *ladder) timeout(rank wire.Rank) time.Duration {
 	p := l.roster.peers[rank]
 	switch {
+	case l.routes.isStranded(p):
+		return never
 	case l.dialer.connection(p) != nil:
 		return handshakeTimeout // Its kernel has answered, so it is only slow.
 	case !p.isRegistered() || l.requireDirect:

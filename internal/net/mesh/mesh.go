@@ -4,7 +4,7 @@
 // best of three: a direct link, a multi-hop route through other workers, or a tunnel
 // through a relay. A frame for any other rank goes to the neighbour at the grid's
 // corner, which forwards it, or to the other corner if that one is out of reach, absent or slow.
-// shortcuts.go adds direct links to the grid.
+// shortcuts.go adds direct links to the grid. What none of these can carry goes through the store.
 //
 // Delivery is best effort. Frames in flight on a link that breaks are lost, and
 // their senders and receivers are told that some may have been.
@@ -25,11 +25,12 @@
 //	tunneler    makes tunnels
 //	ladder      when to fall back from one kind of route to the next
 //	delayMeter  finds the corners that are slow
+//	overflow    which frames go through the store
 //	forwarder   sends each frame on its way, with credit, and reports losses
 //	node        passes each event to the parts that it concerns
 //
-// There are two calls the other way, both to the node: the transport's linkEvents,
-// and the forwarder's fence.
+// The only calls the other way are the transport's linkEvents, and the functions
+// that the node gives the forwarder and the overflow.
 package mesh
 
 import (
@@ -57,6 +58,9 @@ type Config struct {
 	Shortcuts     bool // on the grid, also link to other ranks, as far as descriptors last
 	RequireDirect bool // fail rather than forward or relay; implies the full mesh
 	Rendezvous    []string
+	// Store may be nil. LinkRate is the bytes a second of a worker's link, or zero if that is not known.
+	Store    *Store
+	LinkRate int64
 
 	// Deliver is given each frame for this rank, with a payload from wire.Buffer
 	// that is now the callee's. It must not block.

@@ -137,11 +137,11 @@ func (m *monitor) check() {
 func (m *monitor) dependants(l *link) (peers []wire.Peer) {
 	if l.isToRelay() {
 		for _, p := range m.roster.neighbours {
-			if best := m.routes.best(p); best == nil || best.relay == l.relay {
+			if best := m.routes.best(p); best == nil && !m.routes.isStranded(p) || best != nil && best.relay == l.relay {
 				peers = append(peers, p.Peer)
 			}
 		}
-	} else if l.peer != nil && !l.peer.isShortcut() && (l.state == established || !m.routes.Has(l.peer.Rank)) {
+	} else if l.peer != nil && !l.peer.isShortcut() && (l.state == established || !m.routes.Has(l.peer.Rank) && !m.routes.isStranded(l.peer)) {
 		peers = append(peers, l.peer.Peer)
 	}
 	return peers

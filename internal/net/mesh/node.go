@@ -27,6 +27,7 @@ type node struct {
 	tunnels   *tunneler
 	prober    *prober
 	ladder    *ladder
+	overflow  *overflow
 	forwarder *forwarder
 
 	config      Config
@@ -63,11 +64,13 @@ func newNode(config Config, client *rendezvous.Client) (*node, error) {
 		dialer: n.dialer, paths: n.paths, tunnels: n.tunnels, requireDirect: config.RequireDirect,
 	}
 	n.forwarder = newForwarder(c, r, n.routes, n.links, n.fence, config)
+	n.overflow = n.forwarder.overflow
+	n.overflow.isStranded, n.overflow.changed = n.ladder.isStranded, n.retryAll
 
 	n.status = &status{
 		registered: make(chan struct{}), ready: n.routes.complete,
 		links: &n.routes.linked, writes: &n.links.writes, traffic: &n.forwarder.traffic,
-		stuck: &n.monitor.stuck, probes: &n.prober.result, arrivals: &n.links.arrivals,
+		stuck: &n.monitor.stuck, probes: &n.prober.result, arrivals: &n.links.arrivals, whyStore: &n.overflow.why,
 	}
 	n.status.routes.Store(&route.Report{})
 	n.reportTimer = newTimer(n.reportRoutes)
@@ -81,7 +84,7 @@ func (n *node) timers() []*timer {
 		n.dialer.helpers.timer, n.schedule.timer,
 		n.monitor.checkTimer, n.port.timer, n.tunnels.timer, n.monitor.reviewTimer, n.monitor.pingTimer, n.prober.timer,
 		// After the others, so that a worker short of CPU reports nothing that it has yet to try.
-		n.reportTimer,
+		n.overflow.timer, n.reportTimer,
 		n.forwarder.delays.timer, n.forwarder.lossTimer, n.forwarder.parkTimer, n.forwarder.corner.timer, n.dialer.pacer.timer,
 	}
 }
@@ -108,7 +111,9 @@ func (n *node) advanceDuePeers() {
 
 // reportRoutes publishes what Mesh.Routes returns.
 func (n *node) reportRoutes() {
-	n.status.routes.Store(new(n.routes.Report(n.now, n.ladder.timeout)))
+	routes := n.routes.Report(n.now, n.ladder.timeout)
+	routes.Missing -= n.routes.stranded
+	n.status.routes.Store(&routes)
 	if n.routes.Missing() > 0 {
 		n.reportTimer.setBy(n.now + reportInterval)
 	}
@@ -192,16 +197,22 @@ func (n *node) routeChanged(p *peer) {
 		n.schedule.wake(p)
 	}
 	had, has := n.routes.refresh(p)
-	if had || has {
+	if has && !had {
+		n.retryAll(p)
+	} else if had {
 		n.forwarder.retry(p)
 	}
-	if has && !had {
-		// On the grid, frames that wait for another rank may now go by p: it is their other corner, or their detour.
-		for _, q := range n.roster.corners() {
-			n.forwarder.retry(q)
-		}
-	}
+	n.overflow.routeChanged()
 	n.reportTimer.setBy(n.now + reportInterval)
+}
+
+// retryAll follows a way to p where there was none. On the grid, frames that wait
+// for another rank may now go by p too: it is their other corner, or their detour.
+func (n *node) retryAll(p *peer) {
+	n.forwarder.retry(p)
+	for _, q := range n.roster.corners() {
+		n.forwarder.retry(q)
+	}
 }
 
 // Frames.
@@ -250,6 +261,8 @@ func (n *node) onControl(l *link, f *wire.Frame) error {
 	switch f.Kind {
 	case wire.Ping:
 		n.forwarder.corner.onPing(l, f.Flags)
+	case wire.Timing:
+		n.overflow.onTiming(f)
 	case wire.Credit:
 		return n.forwarder.receiveCredit(l, f.Credit())
 	case wire.Loss:
@@ -318,6 +331,7 @@ func (n *node) replace(p *peer, id wire.Peer) {
 	n.paths.forget(p)
 	n.tunnels.forget(p)
 	n.forwarder.delays.forget(p)
+	n.overflow.forget(p)
 	n.routeChanged(p)
 	n.forwarder.retry(p)
 }
@@ -334,6 +348,12 @@ func (n *node) onNews(news rendezvous.News) {
 		}
 	}
 	n.tunnels.addRelays(news.Relays)
+	if n.overflow.weigh(n.tunnels.hasRelays()) {
+		for _, p := range n.roster.neighbours {
+			n.routeChanged(p)
+			n.forwarder.retry(p)
+		}
+	}
 	if news.CutOff {
 		n.monitor.rendezvousLost()
 	}
@@ -349,6 +369,7 @@ func (n *node) onEntry(e rendezvous.Entry) {
 	if !n.fence(e.Peer) {
 		return
 	}
+	n.overflow.noteNAT(e.Peer.Rank, e.Address.NAT.Mapping == punch.Symmetric)
 	if e.Peer == n.roster.self.Peer {
 		n.onOwnEntry(e)
 		return

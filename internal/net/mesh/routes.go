@@ -12,6 +12,11 @@ type routeTable struct {
 	*route.Table              // follows entries, at each refresh
 	entries      []routeEntry // by peer.index
 
+	// crowded says of each axis that its cones are too few to forward for the rest, and prefersRelays that the relays can.
+	crowded       [route.Axes]bool
+	prefersRelays bool
+	stranded      int // entries
+
 	progressAt  moment        // when a link or a route last came up
 	wasComplete bool          // there has been a route to every neighbour at once
 	complete    chan struct{} // closed then
@@ -28,6 +33,8 @@ type routeEntry struct {
 	// its link or its multi-hop route broke.
 	since   moment
 	counted bool // in linked
+	// stranded says that it has no route, and that its frames go through the store meanwhile.
+	stranded bool
 }
 
 func newRouteTable(c *clock, r *roster) *routeTable {
@@ -67,12 +74,35 @@ func (t *routeTable) best(p *peer) *link {
 	switch {
 	case e.direct != nil:
 		return e.direct
-	case e.multiHop != nil:
-		return e.multiHop
-	case e.tunnel != nil && e.tunnel.state == established:
+	case e.tunnel != nil && e.tunnel.state == established && (e.multiHop == nil || t.sparesForwarders(p)):
 		return e.tunnel
 	}
-	return nil
+	return e.multiHop
+}
+
+// sparesForwarders reports whether a tunnel to p is better than a multi-hop route.
+func (t *routeTable) sparesForwarders(p *peer) bool { return t.prefersRelays && t.crowded[p.axis] }
+
+func (t *routeTable) isStranded(p *peer) bool { return t.entries[p.index].stranded }
+
+func (t *routeTable) strand(p *peer) {
+	t.entries[p.index].stranded = true
+	t.stranded++
+	t.checkComplete()
+}
+
+func (t *routeTable) unstrand(p *peer) {
+	if t.isStranded(p) {
+		t.entries[p.index].stranded = false
+		t.stranded--
+	}
+}
+
+func (t *routeTable) checkComplete() {
+	if t.Missing() == t.stranded && !t.wasComplete {
+		t.wasComplete = true
+		close(t.complete)
+	}
 }
 
 // refresh records whether there is a route to p now, and says whether there was.
@@ -82,10 +112,8 @@ func (t *routeTable) refresh(p *peer) (had, has bool) {
 	case has && !had:
 		t.Up(p.Rank, t.now)
 		t.noteProgress()
-		if t.Missing() == 0 && !t.wasComplete {
-			t.wasComplete = true
-			close(t.complete)
-		}
+		t.unstrand(p)
+		t.checkComplete()
 	case had && !has:
 		t.Down(p.Rank, t.now)
 	}
@@ -94,6 +122,7 @@ func (t *routeTable) refresh(p *peer) (had, has bool) {
 
 // forget starts afresh for p's new incarnation.
 func (t *routeTable) forget(p *peer) {
+	t.unstrand(p)
 	t.entries[p.index] = routeEntry{since: t.now, counted: t.entries[p.index].counted}
 	t.Meet(p.Peer, t.now)
 }

@@ -30,12 +30,16 @@ type status struct {
 	links, writes *atomic.Int64
 	arrivals      *arrivals
 	traffic       *traffic
+	whyStore      *atomic.Pointer[string]
 }
 
 func (s *status) stats() Stats {
-	t := s.traffic
+	t, sandbox := s.traffic, *s.sandbox.Load()
+	if why := s.whyStore.Load(); why != nil {
+		sandbox.WhyStore = *why
+	}
 	return Stats{
-		Sandbox:   *s.sandbox.Load(),
+		Sandbox:   sandbox,
 		Links:     int(s.links.Load()),
 		Direct:    t.directBytes.Load(),
 		Forwarded: t.forwardedBytes.Load(),

@@ -159,13 +159,18 @@ func (t *Table) NextAlong(axis Axis, to wire.Rank) wire.Rank {
 	return first
 }
 
+// Waited returns for how long a route to a neighbour has been awaited.
+func (t *Table) Waited(r wire.Rank, now time.Duration) time.Duration {
+	return now - t.entries[r].waitingSince
+}
+
 // Report names the neighbours that have been waited for longer than timeout
 // gives for each.
 func (t *Table) Report(now time.Duration, timeout func(wire.Rank) time.Duration) Report {
 	report := Report{Missing: t.missing}
 	for _, r := range t.neighbours {
 		e := &t.entries[r]
-		if !e.up && e.incarnation != 0 && len(report.Unreachable) < MaxReported && now-e.waitingSince > timeout(r) {
+		if !e.up && e.incarnation != 0 && len(report.Unreachable) < MaxReported && t.Waited(r, now) > timeout(r) {
 			report.Unreachable = append(report.Unreachable, wire.Peer{Rank: r, Incarnation: e.incarnation})
 		}
 	}

@@ -39,6 +39,7 @@ import (
 //	Ask       About.Rank           About.Incarnation
 //	Distance  About.Rank  Links    About.Incarnation
 //	Loss      About
+//	Timing                                                       AckRequest, Fin
 //
 //	Through a relay, in link.go:
 //	Invite
@@ -108,6 +109,9 @@ const (
 	Invite
 	Carry
 	Hangup
+
+	// Timing, with AckRequest, follows data on an indirect route, and is answered by one with Fin.
+	Timing
 )
 
 // Flags qualify a frame. Each kind's type says how.

@@ -39,7 +39,7 @@ func (d DistanceFrame) Frame() Frame {
 func (f *Frame) Distance() DistanceFrame { return DistanceFrame{f.About(), f.slots.b} }
 
 // LossFrame says that frames between its receiver and another rank may have been
-// lost. Of the links' own frames it is the only one that is forwarded.
+// lost. Of the links' own frames only it and Timing are forwarded.
 type LossFrame struct{ About Rank }
 
 // Frame packs l.

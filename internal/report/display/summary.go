@@ -30,7 +30,23 @@ func Summary(w io.Writer, r *report.Report, out string) {
 	if r.BytesExchanged() > 0 {
 		fmt.Fprintf(w, "  exchange  %s\n", Routes(r.Usage))
 	}
+	if why := whyStore(r); why != "" && r.BytesStored > 0 {
+		item(w, "", "The store was used because "+why+".")
+	}
 	cost(w, r.Cost())
+}
+
+// whyStore returns the reason that most ranks give for sending rows through the store, or "" if none gives any.
+func whyStore(r *report.Report) (most string) {
+	ranks := map[string]int{}
+	for _, rank := range r.Ranks {
+		if why := rank.WhyStore; why != "" {
+			if ranks[why]++; ranks[why] > ranks[most] {
+				most = why
+			}
+		}
+	}
+	return most
 }
 
 // item writes lines of the summary, with a title before the first.

@@ -1,0 +1,70 @@
+package storeroute
+
+import (
+	"math"
+	"time"
+
+	"lockstep/internal/limits"
+	"lockstep/internal/proto/wire"
+)
+
+// The route may use these shares of a prefix's requests. Inputs and outputs need the rest.
+const readShare, writeShare = 0.7, 0.3
+
+// pointersPerSecond is how many a job asks its coordinator to pass on.
+const pointersPerSecond = 8000
+
+const (
+	// requestTime is a write, a pointer and a read on S3, if the slower of several count.
+	requestTime = 150 * time.Millisecond
+	// hopPenalty is the time that one more hop must save to be worth its bytes on every link.
+	hopPenalty = 500 * time.Millisecond
+)
+
+// graph says who writes for whom. If every rank wrote for every other, an all-to-all of 1,000 would take a million reads.
+// So rank r writes only for the ranks r*degree to r*degree+degree-1, modulo their number: a generalized de Bruijn graph.
+// A grid with as many hops would need that many reads for each of its dimensions.
+type graph struct{ ranks, degree, hops int }
+
+// newGraph returns the graph in which an all-to-all takes the least time. Up to about 50 ranks that has one hop.
+func newGraph(ranks int) graph {
+	best := graph{ranks, ranks, 1}
+	cost := func(g graph) time.Duration { return g.oneWay() + time.Duration(g.hops)*hopPenalty }
+	for hops := 2; 1<<hops <= ranks; hops++ {
+		g := graph{ranks, 2, hops}
+		for math.Pow(float64(g.degree), float64(hops)) < float64(ranks) {
+			g.degree++
+		}
+		if cost(g) < cost(best) {
+			best = g
+		}
+	}
+	return best
+}
+
+// pause returns how long a rank must write nothing after it has caused so many requests and pointers.
+func (g graph) pause(writes, reads, pointers int) time.Duration {
+	seconds := max(float64(writes)/(writeShare*limits.PrefixWrites), float64(reads)/(readShare*limits.PrefixReads), float64(pointers)/pointersPerSecond)
+	return time.Duration(seconds * float64(g.ranks) * float64(time.Second))
+}
+
+// oneWay returns how long a frame may take while all ranks send to all.
+func (g graph) oneWay() time.Duration {
+	return time.Duration(g.hops) * (g.pause(1, g.degree, g.degree) + requestTime)
+}
+
+// RoundTrip returns about how long a small request and its reply take, while all of so many ranks call all.
+func RoundTrip(ranks int) time.Duration { return 2 * newGraph(ranks).oneWay() }
+
+// next returns the rank after from on the shortest way to another. Each hop appends one digit of the distance.
+func (g graph) next(from, to wire.Rank) wire.Rank {
+	first := int(from) * g.degree % g.ranks
+	for reached, digit := first, 1; ; reached, digit = reached*g.degree%g.ranks, digit*g.degree {
+		if distance := (int(to) - reached + g.ranks) % g.ranks; distance < digit*g.degree {
+			return wire.Rank((first + distance/digit) % g.ranks)
+		}
+	}
+}
+
+// writesFor reports whether a rank is the next of another on some way.
+func (g graph) writesFor(from, to wire.Rank) bool { return from != to && g.next(from, to) == to }

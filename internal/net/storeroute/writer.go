@@ -1,0 +1,227 @@
+package storeroute
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/net/route"
+	"lockstep/internal/proto/wire"
+	"lockstep/store"
+)
+
+const (
+	// uploads at once keep a link full while each waits for its answer. More would only make each take longer.
+	uploads = 4
+	// An object has what the link carries in objectTime, since nobody can read any of it until all is written.
+	objectTime = 100 * time.Millisecond
+	// unknownRate stands in for a link whose rate is not known.
+	unknownRate = 80e6
+	// leastPause gathers the frames of one burst, even in a job so small that requests are no limit.
+	leastPause = 2 * time.Millisecond
+	// mostInline bytes of frames travel in a pointer.
+	mostInline = 16 * wire.EnvelopeSize
+	// keptRounds is how many rounds later an object is removed. Its readers have long gone on by then.
+	keptRounds = 2
+)
+
+// writer makes objects of the lanes' frames, at the pace that a prefix's limits allow. The longer it pauses,
+// the more frames share a request, so the pace costs time but hardly any throughput.
+type writer struct {
+	*Route
+	woken      chan struct{}
+	objectSize int64
+	made       int64
+	// stored has the keys of the objects, by the latest round that any frame had when each was made.
+	stored map[wire.Round][]string
+	round  wire.Round
+}
+
+// object is some lanes' frames. If they all travel in their pointers, it has no data.
+type object struct {
+	data     []byte
+	pointers []route.Pointer
+	reads    int
+	written  chan struct{}
+}
+
+// part is the frames that one lane has in an object.
+type part struct {
+	pointer route.Pointer
+	frames  []queued
+	size    int64
+}
+
+func (p *part) fitsInPointer() bool {
+	return p.size <= mostInline && !slices.ContainsFunc(p.frames, func(q queued) bool { return q.Kind.HasData() && len(q.Payload) > 0 })
+}
+
+func newWriter(r *Route) *writer {
+	size := cmp.Or(float64(r.config.LinkRate), unknownRate) * max(objectTime, r.graph.pause(1, 0, 0)).Seconds()
+	return &writer{Route: r, woken: make(chan struct{}, 1), objectSize: max(min(int64(size), r.config.Memory/uploads), 1), stored: map[wire.Round][]string{}}
+}
+
+func (w *writer) wake() {
+	select {
+	case w.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) error {
+	places, inOrder := make(chan struct{}, uploads), make(chan *object, uploads)
+	g.Go(func() error { return w.announce(ctx, inOrder, places) })
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-w.woken:
+		}
+		time.Sleep(leastPause)
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case places <- struct{}{}:
+		}
+		o := w.pack(w.cut())
+		inOrder <- o
+		g.Go(func() error { return w.upload(ctx, s, o) })
+		if old := w.takeOld(); len(old) > 0 {
+			g.Go(func() error {
+				_ = s.Remove(ctx, old) // What is left goes at the end of the job.
+				return nil
+			})
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(w.graph.pause(min(o.reads, 1), o.reads, len(o.pointers))):
+		}
+	}
+}
+
+// cut takes the next object's frames out of the lanes, a lane at a time, since each that it touches costs a read.
+func (w *writer) cut() (parts []part) {
+	w.do(func() {
+		for size := int64(0); size < w.objectSize && len(w.turns) > 0; {
+			l := w.turns[0]
+			w.turns = w.turns[1:]
+			if p := w.take(l); len(p.frames) > 0 {
+				parts, size = append(parts, p), size+p.size
+			}
+			if len(l.queue) > 0 {
+				w.turns = append(w.turns, l)
+			}
+		}
+		if len(w.turns) > 0 {
+			w.wake()
+		}
+	})
+	return parts
+}
+
+// take returns a lane's next frames, and drops those whose receiver has been replaced.
+func (w *writer) take(l *lane) (p part) {
+	n := 0
+	for ; n < len(l.queue) && p.size < w.objectSize; n++ {
+		switch q := l.queue[n]; {
+		case q.To.Incarnation >= w.holders[q.To.Rank]:
+			p.frames, p.size = append(p.frames, q), p.size+q.size()
+			l.carried[flow{q.From.Rank, q.To.Rank}] = struct{}{}
+		case q.left != nil:
+			w.left = append(w.left, q.left)
+		}
+	}
+	clear(l.queue[:n])
+	if l.queue = l.queue[n:]; len(p.frames) > 0 {
+		l.pointers++
+		p.pointer = route.Pointer{Peer: l.to, Number: l.pointers}
+	}
+	return p
+}
+
+// pack copies the frames, so that the hashes are of what is written whatever a program does to its buffers.
+func (w *writer) pack(parts []part) *object {
+	var size int64
+	for i := range parts {
+		if !parts[i].fitsInPointer() {
+			size += parts[i].size
+		}
+	}
+	o, key := &object{data: make([]byte, 0, size), written: make(chan struct{})}, ""
+	for _, p := range parts {
+		if p.fitsInPointer() {
+			p.pointer.Frames = w.appendFrames(nil, p.frames)
+		} else {
+			if o.reads++; key == "" {
+				w.made++
+				key = w.config.Key(w.made)
+			}
+			offset := len(o.data)
+			o.data = w.appendFrames(o.data, p.frames)
+			p.pointer.Key, p.pointer.Offset, p.pointer.Size, p.pointer.Sum = key, int64(offset), p.size, xxh3.Hash(o.data[offset:])
+		}
+		o.pointers = append(o.pointers, p.pointer)
+	}
+	if key != "" {
+		w.stored[w.round] = append(w.stored[w.round], key)
+	}
+	return o
+}
+
+func (w *writer) appendFrames(b []byte, frames []queued) []byte {
+	for _, q := range frames {
+		b, w.round = append(q.AppendEnvelope(b, 0), q.Payload...), max(w.round, q.Attempt.Round)
+		if q.left != nil {
+			q.left()
+		}
+	}
+	return b
+}
+
+// takeOld returns the keys of the objects that nobody needs any more.
+func (w *writer) takeOld() (keys []string) {
+	maps.DeleteFunc(w.stored, func(round wire.Round, made []string) bool {
+		if round+keptRounds <= w.round {
+			keys = append(keys, made...)
+		}
+		return round+keptRounds <= w.round
+	})
+	return keys
+}
+
+func (w *writer) upload(ctx context.Context, s store.Store, o *object) error {
+	if i := slices.IndexFunc(o.pointers, func(p route.Pointer) bool { return p.Key != "" }); i >= 0 {
+		if err := s.Put(ctx, o.pointers[i].Key, o.data); err != nil {
+			return fmt.Errorf("exchanging through the store: %w", err)
+		}
+	}
+	o.data = nil
+	close(o.written)
+	return nil
+}
+
+// announce sends each object's pointers once it is written, in order.
+func (w *writer) announce(ctx context.Context, inOrder <-chan *object, places <-chan struct{}) error {
+	for {
+		var o *object
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case o = <-inOrder:
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-o.written:
+		}
+		if <-places; len(o.pointers) > 0 {
+			w.config.Tell(o.pointers)
+		}
+	}
+}
