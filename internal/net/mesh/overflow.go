@@ -232,17 +232,36 @@ func (o *overflow) time(p *peer) {
 	case g.overdue:
 		o.slowUntil[carrier(l)] = o.now + slowFor
 	case g.timed != nil && o.now >= due:
-		g.overdue, o.slowUntil[carrier(l)] = true, o.now+slowFor
-		o.beginBulk()
-		o.lost(p)
+		o.shun(carrier(l))
 	case g.timed != nil:
 		o.timer.setBy(due)
 	case g.used && o.now < next:
 		o.timer.setBy(next)
 	case g.used:
-		*g = leg{timed: l, timedAt: o.now}
-		o.sendTiming(p.Peer, wire.AckRequest)
-		o.timer.setBy(o.now + timingGap)
+		o.beginTiming(p)
+	}
+}
+
+func (o *overflow) beginTiming(p *peer) {
+	o.legs[p.index] = leg{timed: o.routes.best(p), timedAt: o.now}
+	o.sendTiming(p.Peer, wire.AckRequest)
+	o.timer.setBy(o.now + timingGap)
+}
+
+// shun gives up all that is on its way through a slow carrier, since it has the same queue ahead of it.
+func (o *overflow) shun(slow any) {
+	o.slowUntil[slow] = o.now + slowFor
+	o.beginBulk()
+	for _, p := range o.roster.neighbours {
+		g, l := &o.legs[p.index], o.routes.best(p)
+		if l == nil || l == o.routes.direct(p) || carrier(l) != slow || g.overdue {
+			continue
+		}
+		if g.timed == nil {
+			o.beginTiming(p)
+		}
+		g.overdue = true
+		o.lost(p)
 	}
 }
 
