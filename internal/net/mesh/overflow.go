@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -102,7 +101,7 @@ func (o *overflow) weigh(hasRelays bool) bool {
 	if !o.stale {
 		return false
 	}
-	o.stale, o.weakRelays = false, !hasRelays || !o.capacity.RelaysSuffice(relayRate/max(o.linkRate, math.SmallestNonzeroFloat32))
+	o.stale, o.weakRelays = false, !hasRelays || !o.capacity.RelaysSuffice(max(float64(o.roster.Ranks)/ranksPerRelayedLink, 1))
 	for axis := range route.Axes {
 		o.routes.crowded[axis] = o.capacity.Crowded(axis, o.roster.self.Rank)
 	}
@@ -146,6 +145,8 @@ func (o *overflow) judge(p *peer) (why string, onlyBulk bool) {
 	case o.routes.direct(p) != nil || !p.isRegistered():
 	case o.routes.isStranded(p):
 		return noRoute, false
+	case l == nil && o.routes.tunnel(p) != nil && o.now < o.slowUntil[carrier(o.routes.tunnel(p))]: // Its handshake is in the same queue.
+		return slowRelay, false
 	case l != nil && o.legs[p.index].overdue:
 		return slowness(l), false
 	case o.weakRelays && o.routes.crowded[p.axis] && !o.roster.self.couldLink(p):
@@ -254,6 +255,9 @@ func (o *overflow) shun(slow any) {
 	o.beginBulk()
 	for _, p := range o.roster.neighbours {
 		g, l := &o.legs[p.index], o.routes.best(p)
+		if l == nil {
+			o.changed(p)
+		}
 		if l == nil || l == o.routes.direct(p) || carrier(l) != slow || g.overdue {
 			continue
 		}
