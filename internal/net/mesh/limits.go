@@ -48,16 +48,14 @@ const (
 	strandedAfter = time.Second // a link has gone silent. By then the coordinator has said if its other end is dead
 	// toleratedSlowdown is how many times as long an all-to-all may take for forwarders or relays, before adding the store's round trip in seconds.
 	toleratedSlowdown = 2
-	// Relays are trusted with one worker's link for every so many ranks: 12.5 Gbit/s for 1,000 functions. They may well have
-	// more, but finding out that they have less takes longer than the store costs. See journal/the-store-as-a-route.md.
-	ranksPerRelayedLink = 50
-	weakShare           = 64       // a rank may use 1/weakShare of its link on weak routes
-	leastBurst          = 16 << 10 // or so many bytes a second
-	bulkTime            = 2 * time.Second
-	timingGap           = 50 * time.Millisecond  // between data and the Timing frame that follows it
-	timingGapPerPeer    = 5 * time.Millisecond   // between two such frames to one neighbour, for each neighbour
-	slowAfter           = 200 * time.Millisecond // on top of the store's round trip
-	slowFor             = time.Minute
+	relayRate         = 12.5e9 / 8 // the bytes a second that all relays are taken to have, until one is found slow
+	weakShare         = 64         // a rank may use 1/weakShare of its link on weak routes
+	leastBurst        = 16 << 10   // or so many bytes a second
+	bulkTime          = 2 * time.Second
+	timingGap         = 50 * time.Millisecond  // between data and the Timing frame that follows it
+	timingGapPerPeer  = 5 * time.Millisecond   // between two such frames to one neighbour, for each neighbour
+	slowAfter         = 200 * time.Millisecond // on top of the store's round trip
+	slowFor           = time.Minute
 
 	// Reporting neighbours as unreachable.
 	reportInterval = checkInterval

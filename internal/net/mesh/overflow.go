@@ -101,7 +101,7 @@ func (o *overflow) weigh(hasRelays bool) bool {
 	if !o.stale {
 		return false
 	}
-	o.stale, o.weakRelays = false, !hasRelays || !o.capacity.RelaysSuffice(max(float64(o.roster.Ranks)/ranksPerRelayedLink, 1))
+	o.stale, o.weakRelays = false, !hasRelays || !o.capacity.RelaysSuffice(relayRate/max(o.linkRate, 1))
 	for axis := range route.Axes {
 		o.routes.crowded[axis] = o.capacity.Crowded(axis, o.roster.self.Rank)
 	}
@@ -143,14 +143,12 @@ func slowness(l *link) string {
 func (o *overflow) judge(p *peer) (why string, onlyBulk bool) {
 	switch l := o.routes.best(p); {
 	case o.routes.direct(p) != nil || !p.isRegistered():
-	case o.routes.isStranded(p):
-		return noRoute, false
-	case l == nil && o.routes.tunnel(p) != nil && o.now < o.slowUntil[carrier(o.routes.tunnel(p))]: // Its handshake is in the same queue.
-		return slowRelay, false
 	case l != nil && o.legs[p.index].overdue:
 		return slowness(l), false
 	case o.weakRelays && o.routes.crowded[p.axis] && !o.roster.self.couldLink(p):
-		return weakRoute, true
+		return weakRoute, !o.routes.isStranded(p)
+	case o.routes.isStranded(p):
+		return noRoute, false
 	case l != nil && o.now < o.slowUntil[carrier(l)]:
 		return slowness(l), true
 	}
@@ -214,7 +212,7 @@ func (o *overflow) review() {
 	for _, p := range o.roster.neighbours {
 		if o.routes.best(p) == nil && !o.routes.isStranded(p) {
 			o.timer.setBy(o.now + checkInterval)
-			if p.isRegistered() && o.isStranded(p) {
+			if p.isRegistered() && (o.isStranded(p) || o.awaitsSlowRelay(p)) {
 				o.routes.strand(p)
 				o.changed(p)
 			}
@@ -222,6 +220,16 @@ func (o *overflow) review() {
 		o.time(p)
 	}
 	o.publish()
+}
+
+// awaitsSlowRelay reports whether the tunnel that p needs would have to be made in the queue of a slow relay.
+func (o *overflow) awaitsSlowRelay(p *peer) bool {
+	for c, until := range o.slowUntil {
+		if _, isRelay := c.(*relayConn); isRelay && o.now < until {
+			return o.routes.crowded[p.axis] && !o.roster.self.couldLink(p) || o.routes.tunnel(p) != nil
+		}
+	}
+	return false
 }
 
 // time sends a Timing frame after the data on p's route, or finds that the last is overdue.
@@ -253,11 +261,9 @@ func (o *overflow) beginTiming(p *peer) {
 func (o *overflow) shun(slow any) {
 	o.slowUntil[slow] = o.now + slowFor
 	o.beginBulk()
+	o.reconsider()
 	for _, p := range o.roster.neighbours {
 		g, l := &o.legs[p.index], o.routes.best(p)
-		if l == nil {
-			o.changed(p)
-		}
 		if l == nil || l == o.routes.direct(p) || carrier(l) != slow || g.overdue {
 			continue
 		}

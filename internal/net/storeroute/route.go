@@ -50,6 +50,7 @@ type Route struct {
 	absent  map[wire.Rank]bool
 	lanes   map[wire.Rank]*lane
 	turns   []*lane // that have frames, in the order of their turns
+	waiting int64   // bytes in all lanes
 	used    bool    // it has sent or heard anything
 	// lost has the ranks for Config.Lost, and left the functions of frames that have left. They are called without the lock.
 	lost []wire.Rank
@@ -130,9 +131,9 @@ func (r *Route) queue(q queued) {
 	}
 	if len(l.queue) == 0 {
 		r.turns = append(r.turns, l)
-		r.out.wake()
 	}
-	l.queue, r.used = append(l.queue, q), true
+	l.queue, r.waiting, r.used = append(l.queue, q), r.waiting+q.size(), true
+	r.out.wake()
 }
 
 // Meet says that p holds its rank, unless a later incarnation is known to.
@@ -170,6 +171,7 @@ func (r *Route) divert(l *lane) {
 	frames := l.queue
 	l.queue = nil
 	for _, q := range frames {
+		r.waiting -= q.size()
 		r.queue(q)
 	}
 	r.reportLosses(l)

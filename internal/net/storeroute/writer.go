@@ -77,19 +77,23 @@ func (w *writer) wake() {
 func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) error {
 	places, inOrder := make(chan struct{}, uploads), make(chan *object, uploads)
 	g.Go(func() error { return w.announce(ctx, inOrder, places) })
-	for {
+	for last := (*object)(nil); ; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-w.woken:
 		}
 		time.Sleep(leastPause)
+		if !w.awaitFullOrIdle(ctx, last) {
+			return context.Cause(ctx)
+		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case places <- struct{}{}:
 		}
 		o := w.pack(w.cut())
+		last = o
 		inOrder <- o
 		g.Go(func() error { return w.upload(ctx, s, o) })
 		if old := w.takeOld(); len(old) > 0 {
@@ -103,6 +107,26 @@ func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) erro
 		case <-time.After(w.graph.pause(min(o.reads, 1), o.reads, len(o.pointers))):
 		}
 	}
+}
+
+// awaitFullOrIdle is Nagle's rule: an object that would not be full waits until the last has been written. So a slow store gets fewer requests.
+func (w *writer) awaitFullOrIdle(ctx context.Context, last *object) bool {
+	for last != nil && !w.isFull() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-last.written:
+			return true
+		case <-w.woken:
+		}
+	}
+	return true
+}
+
+func (w *writer) isFull() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.waiting >= w.objectSize
 }
 
 // cut takes the next object's frames out of the lanes, a lane at a time, since each that it touches costs a read.
@@ -129,7 +153,8 @@ func (w *writer) cut() (parts []part) {
 func (w *writer) take(l *lane) (p part) {
 	n := 0
 	for ; n < len(l.queue) && p.size < w.objectSize; n++ {
-		switch q := l.queue[n]; {
+		q := l.queue[n]
+		switch w.waiting -= q.size(); {
 		case q.To.Incarnation >= w.holders[q.To.Rank]:
 			p.frames, p.size = append(p.frames, q), p.size+q.size()
 			l.carried[flow{q.From.Rank, q.To.Rank}] = struct{}{}
