@@ -27,6 +27,7 @@ func roundOf(t *testing.T, out store.Store, start control.Start) *Round {
 		settings: &control.Settings{Ranks: 2, Limits: limits.Limits{Memory: 1 << 20}},
 	}
 	w.exchange = exchange.New(exchange.Config{Self: w.self, Ranks: 2, Window: 1 << 20, ReceiveBuffer: 1 << 20}, func([]wire.Frame) {}, w.Events.Record)
+	w.stored = w.newStoreRoute(1 << 20)
 	return newRound(t.Context(), w, &start)
 }
 

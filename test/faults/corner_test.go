@@ -13,27 +13,13 @@ import (
 // by rank 6. Rank 6 is cut off once it has finished, when no rank waits for it.
 func TestACornerThatIsCutOffCostsNoHealthyWorker(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		late     string
-		replaced bool
-	}{
-		"frames take the other corner":   {late: "2s"},
-		"it is replaced if time is left": {late: "25s", replaced: true},
-	} {
+	for name, late := range map[string]string{"frames take the other corner": "2s", "it stays however long that lasts": "25s"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			evicted := false
-			for _, e := range cutOffACorner(t, c.late) {
-				if e.Kind != "evicted" {
-					continue
-				}
-				evicted = true
-				if e.Rank != 6 {
+			for _, e := range cutOffACorner(t, late) {
+				if e.Kind == "evicted" {
 					t.Errorf("%v was healthy, and was replaced because %s", e.Holder, e.Reason)
 				}
-			}
-			if c.replaced && !evicted {
-				t.Error("rank 6 was not replaced")
 			}
 		})
 	}

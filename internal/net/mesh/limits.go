@@ -55,6 +55,7 @@ const (
 	timingGap         = 50 * time.Millisecond  // between data and the Timing frame that follows it
 	timingGapPerPeer  = 5 * time.Millisecond   // between two such frames to one neighbour, for each neighbour
 	slowAfter         = 200 * time.Millisecond // on top of the store's round trip
+	tunnelAfter       = 500 * time.Millisecond // the same for making a tunnel
 	slowFor           = time.Minute
 
 	// Reporting neighbours as unreachable.

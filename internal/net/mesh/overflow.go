@@ -147,6 +147,8 @@ func (o *overflow) judge(p *peer) (why string, onlyBulk bool) {
 		return slowness(l), false
 	case o.weakRelays && o.routes.crowded[p.axis] && !o.roster.self.couldLink(p):
 		return weakRoute, !o.routes.isStranded(p)
+	case o.routes.isStranded(p) && o.routes.tunnel(p) != nil:
+		return slowRelay, false
 	case o.routes.isStranded(p):
 		return noRoute, false
 	case l != nil && o.now < o.slowUntil[carrier(l)]:
@@ -222,14 +224,15 @@ func (o *overflow) review() {
 	o.publish()
 }
 
-// awaitsSlowRelay reports whether the tunnel that p needs would have to be made in the queue of a slow relay.
+// awaitsSlowRelay reports whether only a tunnel will do for p, and making it has taken longer than the store would.
 func (o *overflow) awaitsSlowRelay(p *peer) bool {
-	for c, until := range o.slowUntil {
-		if _, isRelay := c.(*relayConn); isRelay && o.now < until {
-			return o.routes.crowded[p.axis] && !o.roster.self.couldLink(p) || o.routes.tunnel(p) != nil
-		}
+	since := o.routes.waitingSince(p)
+	if tunnel := o.routes.tunnel(p); tunnel != nil {
+		since = max(since, tunnel.since)
+	} else if !o.routes.crowded[p.axis] || o.roster.self.couldLink(p) {
+		return false
 	}
-	return false
+	return o.now > since+tunnelAfter+o.store.RoundTrip
 }
 
 // time sends a Timing frame after the data on p's route, or finds that the last is overdue.

@@ -1,0 +1,342 @@
+package storeroute
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lockstep/internal/limits"
+	"lockstep/internal/net/route"
+	"lockstep/internal/proto/wire"
+	"lockstep/store"
+)
+
+// bucket is a store in memory, whose requests take as long as S3's.
+type bucket struct {
+	store.Store
+	objects       sync.Map
+	reads, writes atomic.Int64
+	// spoil, if set, changes each object as it is written. Nil loses it.
+	spoil atomic.Pointer[func([]byte) []byte]
+}
+
+func (b *bucket) URL(key string) string { return "memory://" + key }
+
+func (b *bucket) Put(_ context.Context, key string, parts ...[]byte) error {
+	b.writes.Add(1)
+	time.Sleep(40 * time.Millisecond)
+	data := bytes.Join(parts, nil)
+	if spoil := b.spoil.Load(); spoil != nil {
+		data = (*spoil)(data)
+	}
+	if data != nil {
+		b.objects.Store(key, data)
+	}
+	return nil
+}
+
+func (b *bucket) ReadAt(_ context.Context, o store.Object, p []byte, offset int64) error {
+	time.Sleep(time.Duration(10+b.reads.Add(1)%50) * time.Millisecond) // so that reads overtake each other
+	data, ok := b.objects.Load(o.Key)
+	if !ok {
+		return store.ErrNotFound
+	}
+	copy(p, data.([]byte)[offset:])
+	return nil
+}
+
+func (b *bucket) Remove(_ context.Context, keys []string) error {
+	for _, key := range keys {
+		b.objects.Delete(key)
+	}
+	return nil
+}
+
+// job is some workers, and the part of their coordinator that passes pointers on.
+type job struct {
+	t *testing.T
+	bucket
+	mu      sync.Mutex
+	workers []*worker
+	deaf    bool // it drops all pointers
+	inline  int  // bytes
+}
+
+type worker struct {
+	*Route
+	wire.Peer
+	stop   context.CancelFunc
+	ended  chan error
+	frames []wire.Frame
+	lost   []wire.Rank
+}
+
+func newJob(t *testing.T, ranks int) *job {
+	j := &job{t: t, workers: make([]*worker, ranks)}
+	for r := range wire.Rank(ranks) {
+		j.start(wire.Peer{Rank: r, Incarnation: 1})
+	}
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // Requests that are under way take their time.
+	return j
+}
+
+func (j *job) locked(f func()) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	f()
+}
+
+func (j *job) start(self wire.Peer) {
+	ctx, stop := context.WithCancel(j.t.Context())
+	w := &worker{Peer: self, stop: stop, ended: make(chan error, 1)}
+	w.Route = New(Config{
+		Job: 7, Self: self, Ranks: len(j.workers), Memory: 1 << 20,
+		Key:     func(n int64) string { return fmt.Sprint(self, n) },
+		Tell:    func(pointers []route.Pointer) { j.passOn(self, pointers) },
+		Deliver: func(f wire.Frame) { j.locked(func() { w.frames = append(w.frames, f) }) },
+		Lost:    func(r wire.Rank) { j.locked(func() { w.lost = append(w.lost, r) }) },
+	})
+	j.locked(func() { j.workers[self.Rank] = w })
+	for _, other := range j.workers {
+		if other != nil {
+			w.Meet(other.Peer)
+			other.Meet(self)
+		}
+	}
+	go func() { w.ended <- w.Run(ctx, &j.bucket) }()
+}
+
+func (j *job) passOn(from wire.Peer, pointers []route.Pointer) {
+	for _, p := range pointers {
+		var to *worker
+		j.locked(func() {
+			if j.inline += len(p.Frames); !j.deaf {
+				to = j.workers[p.Peer.Rank]
+			}
+		})
+		if to != nil && to.Peer == p.Peer {
+			p.Peer = from
+			to.Hear([]route.Pointer{p})
+		}
+	}
+}
+
+func payload(from, to wire.Rank, seq, size int) []byte {
+	return bytes.Repeat([]byte{byte(from), byte(to), byte(seq)}, size/3+1)[:size]
+}
+
+func (j *job) send(from, to wire.Rank, seq, size int) {
+	f := wire.DataFrame{Seq: uint32(seq), Batch: payload(from, to, seq, size)}.Frame().Addressed(7, j.workers[from].Peer, j.workers[to].Peer)
+	f.Attempt.Round = wire.Round(seq)
+	j.workers[from].Send(f, nil)
+}
+
+// settle returns once all that can arrive has.
+func (j *job) settle() {
+	time.Sleep(10 * time.Minute)
+	synctest.Wait()
+}
+
+// expectLoss checks that both ends have been told of one, and that the route works afterwards.
+func (j *job) expectLoss(from, to wire.Rank) {
+	j.t.Helper()
+	j.settle()
+	if a, b := j.workers[from], j.workers[to]; !slices.Contains(a.lost, to) || !slices.Contains(b.lost, from) || len(b.frames) > 0 {
+		j.t.Errorf("the sender has heard of losses with %v and the receiver with %v, which has %d frames", a.lost, b.lost, len(b.frames))
+	}
+	j.send(from, to, 0, 100)
+	if j.settle(); len(j.workers[to].frames) != 1 {
+		j.t.Errorf("%d frames have come since", len(j.workers[to].frames))
+	}
+}
+
+func TestEveryWayIsShortAndEveryRankWritesForFew(t *testing.T) {
+	for _, ranks := range []int{1, 2, 3, 16, 49, 64, 97, 256, 1000, 1399} {
+		g, passing := newGraph(ranks), make([]int, ranks)
+		for from := range wire.Rank(ranks) {
+			receivers := map[wire.Rank]bool{}
+			for to := range wire.Rank(ranks) {
+				for at, hops := from, 0; at != to; hops++ {
+					if hops == g.hops {
+						t.Fatalf("%+v: %d is not reached from %d", g, to, from)
+					}
+					if at = g.next(at, to); hops == 0 {
+						receivers[at] = true
+					}
+					passing[at]++
+				}
+			}
+			if len(receivers) > g.degree {
+				t.Fatalf("%+v: %d writes for %d ranks", g, from, len(receivers))
+			}
+		}
+		if slices.Max(passing) > g.hops*ranks*3/2 {
+			t.Errorf("%+v: %d ways lead through one rank", g, slices.Max(passing))
+		}
+	}
+}
+
+func TestFramesArriveWholeOnceAndInOrder(t *testing.T) {
+	for ranks, sizes := range map[int][]int{5: {0, 3 << 20, 1, 300_000, 300_000, 0, 2000}, 70: {0, 9000, 1, 700}} {
+		synctest.Test(t, func(t *testing.T) {
+			j := newJob(t, ranks)
+			for seq, size := range sizes {
+				for from := range wire.Rank(ranks) {
+					for step := range wire.Rank(ranks - 1) {
+						f := wire.DataFrame{Seq: uint32(seq), Batch: payload(from, (from+1+step)%wire.Rank(ranks), seq, size)}.Frame()
+						j.workers[from].Send(f.Addressed(7, j.workers[from].Peer, j.workers[(from+1+step)%wire.Rank(ranks)].Peer), nil)
+					}
+				}
+				time.Sleep(30 * time.Millisecond)
+			}
+			j.settle()
+			for _, w := range j.workers {
+				next := make([]int, ranks)
+				for _, f := range w.frames {
+					seq := next[f.From.Rank]
+					if next[f.From.Rank]++; f.To != w.Peer || int(f.Data().Seq) != seq || !bytes.Equal(f.Payload, payload(f.From.Rank, w.Rank, seq, sizes[seq])) {
+						t.Fatalf("%v got frame %d of %d bytes from %v, not frame %d", w.Peer, f.Data().Seq, len(f.Payload), f.From, seq)
+					}
+				}
+				if len(w.frames) != len(sizes)*(ranks-1) || len(w.lost) > 0 {
+					t.Fatalf("%v got %d frames, and heard of losses with %v", w.Peer, len(w.frames), w.lost)
+				}
+			}
+		})
+	}
+}
+
+// Only a tenth of the pairs send, to spare the test's memory. They still use every lane.
+func TestAThousandRanksStayWithinAPrefixsRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ranks, each, seconds = 1000, 100, 10
+		j := newJob(t, ranks)
+		for from := range wire.Rank(ranks) {
+			go func() {
+				time.Sleep(time.Duration(from) * time.Millisecond)
+				for n := range wire.Rank(each) {
+					j.send(from, (from+1+n*37%(ranks-1))%ranks, 0, 10)
+					time.Sleep(seconds * time.Second / each)
+				}
+			}()
+		}
+		for began := time.Now(); time.Since(began) < seconds*time.Second+RoundTrip(ranks); {
+			time.Sleep(time.Second)
+			if reads, writes := j.reads.Swap(0), j.writes.Swap(0); reads > limits.PrefixReads || writes > limits.PrefixWrites/3 {
+				t.Errorf("%d reads and %d writes in a second", reads, writes)
+			}
+		}
+		j.locked(func() {
+			total := 0
+			for _, w := range j.workers {
+				total += len(w.frames)
+			}
+			if total != ranks*each {
+				t.Errorf("%d frames have come", total)
+			}
+		})
+	})
+}
+
+func TestOnlyFramesWithoutDataPassTheCoordinator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJob(t, 2)
+		j.send(0, 1, 0, 1)
+		if j.settle(); j.inline > 0 {
+			t.Errorf("%d bytes were in a pointer", j.inline)
+		}
+		j.send(0, 1, 1, 0)
+		if j.settle(); j.writes.Load() != 1 || len(j.workers[1].frames) != 2 {
+			t.Errorf("%d writes brought %d frames", j.writes.Load(), len(j.workers[1].frames))
+		}
+	})
+}
+
+func TestBothEndsAreToldOfEveryLoss(t *testing.T) {
+	const ranks, from, to = 70, 3, 5
+	between := newGraph(ranks).next(from, to)
+	spoiled := func(spoil func([]byte) []byte) func(*job) {
+		return func(j *job) {
+			j.spoil.Store(&spoil)
+			j.send(from, to, 0, 100)
+			j.settle()
+			j.spoil.Store(nil)
+		}
+	}
+	unheard := func(then func(*job)) func(*job) {
+		return func(j *job) {
+			j.locked(func() { j.deaf = true })
+			j.send(from, to, 0, 100)
+			j.settle()
+			j.locked(func() { j.deaf = false })
+			then(j)
+		}
+	}
+	dead := func(then func(*job)) func(*job) {
+		return func(j *job) {
+			j.workers[between].stop()
+			j.send(from, to, 0, 100)
+			j.settle()
+			then(j)
+		}
+	}
+	for name, lose := range map[string]func(*job){
+		"an object is gone":       spoiled(func([]byte) []byte { return nil }),
+		"an object is damaged":    spoiled(func(b []byte) []byte { b[len(b)-1]++; return b }),
+		"the writer reconnects":   unheard(func(j *job) { j.workers[from].Reconnected() }),
+		"a later pointer comes":   unheard(func(j *job) { j.send(from, between, 0, 1) }),
+		"the reader reconnects":   unheard(func(j *job) { j.send(between, from, 0, 1); j.workers[between].Reconnected() }),
+		"a forwarder is replaced": dead(func(j *job) { j.start(wire.Peer{Rank: between, Incarnation: 2}) }),
+		"a forwarder is absent": dead(func(j *job) {
+			for _, w := range j.workers {
+				w.Avoid([]wire.Rank{between})
+			}
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				j := newJob(t, ranks)
+				lose(j)
+				j.expectLoss(from, to)
+			})
+		})
+	}
+}
+
+func TestAStoreThatLosesEverythingEndsTheRoute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJob(t, 2)
+		j.spoil.Store(new(func([]byte) []byte { return nil }))
+		for range mostLosses {
+			j.send(0, 1, 0, 100)
+			j.settle()
+		}
+		j.workers[1].stop()
+		if _, ok := errors.AsType[*LossError](<-j.workers[1].ended); !ok {
+			t.Error("it went on")
+		}
+	})
+}
+
+func TestObjectsOfEarlierRoundsAreRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j, left := newJob(t, 2), 0
+		for round := range 10 {
+			j.send(0, 1, round, 100)
+			j.settle()
+		}
+		for range j.objects.Range {
+			left++
+		}
+		if left != keptRounds || len(j.workers[1].frames) != 10 {
+			t.Errorf("%d objects are left, and %d frames have come", left, len(j.workers[1].frames))
+		}
+	})
+}
