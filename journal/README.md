@@ -203,6 +203,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [test-time](test-time.md): why tests stalled under the race detector, and how all of CI shares one budget of cores.
 - [full-size-again](full-size-again.md): what the second version met on 64 machines, and what is left between it and a minute.
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
+- [the-store-as-a-route](the-store-as-a-route.md): frames take the store when forwarders and relays are too weak, beneath the exchange and without a flag.
 - [exchange-through-the-store](exchange-through-the-store.md): the rival, made fair, ties on 16 workers.
 - [query-against-rivals](query-against-rivals.md): the query that is timed against Spark and Daft, its size, and how its answers are checked.
 - [distributed-rivals](distributed-rivals.md): how Spark and Daft are tuned and timed; Daft builds on whichever table is named first.

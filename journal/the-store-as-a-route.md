@@ -1,0 +1,51 @@
+# The store as a route
+
+## The problem
+
+Every pair got a route, but no route knew its capacity. With all gateways symmetric, every row crossed the relays' one link. With two cones among 32 workers,
+those two forwarded everything. After a partition the coordinator could only replace healthy workers. `--exchange store` would have done in all three cases,
+but it had to be chosen beforehand, it sent its pointers over the links that were missing, and the engine had a second way of working for it.
+
+## The design
+
+The route lies beneath the exchange and carries frames, so calls and collectives need not know of it, and the one staleness check covers it.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who tells a reader of an object? | The coordinator. A worker that cannot reach it is dead anyway, and pointers are no more than reads, so at most 5,500 a second | Links or relays, which are what is missing. The rendezvous, on which running jobs do not depend. Polling, which spends the scarce reads on nothing |
+| How do 1,000 ranks stay within a prefix? | A de Bruijn graph, and a pause after each object that is in proportion to its requests | The grid. Frames of all levels share an object, so a rank causes a read for each of its lanes: 62 on the grid, 27 in three dimensions, and 10 in a de Bruijn graph of three hops |
+| What of the exchange's windows? | They do not apply to a *far* rank. Memory still does | A larger window for all, which would flood the links that remain. Echoing markers locally, which does nothing for a stream's grants |
+| What of a lost object or pointer? | Both ends are told, as after a broken link, and the exchange sends again | Redoing the round, as before |
+| Which frames of a pair? | All or none, since a frame that overtakes is taken for a loss | Spreading one pair over several routes, which needs reordering. At one hop the store costs a link no more bytes than a relay does, so there is nothing to gain |
+
+Frames without data, such as grants and barriers, travel inside the pointer and cost no request.
+
+## What we measured
+
+Joins with 3 right rows to 20 left ones, on four cores that also ran the store, a small server in Python. Each figure is one run, as a multiple of a clean run with cones.
+
+| Case | Before | Now |
+|---|--:|--:|
+| 16 workers, all symmetric, the relays with a fiftieth of their links | 11.5 | 1.2 to 1.3 |
+| 32 workers, two cones, uncapped relays | 4.3 | 1.2 |
+| 16 workers, split in two halves for good | 8.6, or no end | 1.2 |
+
+### Finding a slow relay
+
+The roster does not show what a relay can carry. The first case, in seconds, against 4.9 clean:
+
+| Step | Seconds |
+|---|--:|
+| Each pair times its own route, and leaves when that is overdue | 8.6 to 11.8 |
+| One overdue pair takes all of that relay's pairs with it | 6.8 and 10.5 |
+| A pair whose tunnel is still in its handshake goes too | 5.9 to 8.3 |
+| It also counts as having a route, for which the first round waits; and Nagle's rule for objects | 5.7 to 6.3 |
+| For comparison, through the store from the start | 5.3 to 5.8 |
+
+That last row made us try to trust relays with only a fiftieth of the workers' links, in the commit "Trust relays with a fiftieth of the workers' links". It lost: on 32 workers with good relays
+it took 19 s where the relays took 10, because the store was the weak one there. A wrong trust in a relay costs one second. A wrong trust in the store lasts the whole job.
+
+### A slow store
+
+That server answers some 1,300 requests a second, a quarter of S3's. On 32 workers the pace allowed more, so nearly every message had a read of its own.
+With Nagle's rule, an object that is not full waits for the last to be written. Reads fell from 18,000 to 9,100, and the job from 22 s to 16, against 7.5 clean.
