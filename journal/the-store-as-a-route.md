@@ -49,3 +49,7 @@ it took 19 s where the relays took 10, because the store was the weak one there.
 
 That server answers some 1,300 requests a second, a quarter of S3's. On 32 workers the pace allowed more, so nearly every message had a read of its own.
 With Nagle's rule, an object that is not full waits for the last to be written. Reads fell from 18,000 to 9,100, and the job from 22 s to 16, against 7.5 clean.
+
+### Removing old objects
+
+Writers first removed their objects two rounds later. The checker of promise 2 rightly objects to any removal of state before the commit, and a removal is a write that the prefix can ill spare. So objects stay until the job ends, as they did before.

@@ -28,7 +28,7 @@ const (
 type LossError struct{ URL, Fate string }
 
 func (e *LossError) Error() string {
-	return fmt.Sprintf("the store has lost what workers sent through it %d times in a row: %s is %s", mostLosses, e.URL, e.Fate)
+	return fmt.Sprintf("the store lost what workers sent through it %d times in a row: %s is %s", mostLosses, e.URL, e.Fate)
 }
 
 // reader follows pointers, many at a time, and takes each sender's frames in order. Ranges wait in the store, not here,

@@ -52,13 +52,6 @@ func (b *bucket) ReadAt(_ context.Context, o store.Object, p []byte, offset int6
 	return nil
 }
 
-func (b *bucket) Remove(_ context.Context, keys []string) error {
-	for _, key := range keys {
-		b.objects.Delete(key)
-	}
-	return nil
-}
-
 // job is some workers, and the part of their coordinator that passes pointers on.
 type job struct {
 	t *testing.T
@@ -134,7 +127,6 @@ func payload(from, to wire.Rank, seq, size int) []byte {
 
 func (j *job) send(from, to wire.Rank, seq, size int) {
 	f := wire.DataFrame{Seq: uint32(seq), Batch: payload(from, to, seq, size)}.Frame().Addressed(7, j.workers[from].Peer, j.workers[to].Peer)
-	f.Attempt.Round = wire.Round(seq)
 	j.workers[from].Send(f, nil)
 }
 
@@ -321,22 +313,6 @@ func TestAStoreThatLosesEverythingEndsTheRoute(t *testing.T) {
 		j.workers[1].stop()
 		if _, ok := errors.AsType[*LossError](<-j.workers[1].ended); !ok {
 			t.Error("it went on")
-		}
-	})
-}
-
-func TestObjectsOfEarlierRoundsAreRemoved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		j, left := newJob(t, 2), 0
-		for round := range 10 {
-			j.send(0, 1, round, 100)
-			j.settle()
-		}
-		for range j.objects.Range {
-			left++
-		}
-		if left != keptRounds || len(j.workers[1].frames) != 10 {
-			t.Errorf("%d objects are left, and %d frames have come", left, len(j.workers[1].frames))
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	leastPause = 2 * time.Millisecond
 	// mostInline bytes of frames travel in a pointer.
 	mostInline = 16 * wire.EnvelopeSize
-	// keptRounds is how many rounds later an object is removed. Its readers have long gone on by then.
-	keptRounds = 2
 )
 
 // writer makes objects of the lanes' frames, at the pace that a prefix's limits allow. The longer it pauses,
@@ -38,9 +35,6 @@ type writer struct {
 	woken      chan struct{}
 	objectSize int64
 	made       int64
-	// stored has the keys of the objects, by the latest round that any frame had when each was made.
-	stored map[wire.Round][]string
-	round  wire.Round
 }
 
 // object is some lanes' frames. If they all travel in their pointers, it has no data.
@@ -64,7 +58,7 @@ func (p *part) fitsInPointer() bool {
 
 func newWriter(r *Route) *writer {
 	size := cmp.Or(float64(r.config.LinkRate), unknownRate) * max(objectTime, r.graph.pause(1, 0, 0)).Seconds()
-	return &writer{Route: r, woken: make(chan struct{}, 1), objectSize: max(min(int64(size), r.config.Memory/uploads), 1), stored: map[wire.Round][]string{}}
+	return &writer{Route: r, woken: make(chan struct{}, 1), objectSize: max(min(int64(size), r.config.Memory/uploads), 1)}
 }
 
 func (w *writer) wake() {
@@ -96,12 +90,6 @@ func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) erro
 		last = o
 		inOrder <- o
 		g.Go(func() error { return w.upload(ctx, s, o) })
-		if old := w.takeOld(); len(old) > 0 {
-			g.Go(func() error {
-				_ = s.Remove(ctx, old) // What is left goes at the end of the job.
-				return nil
-			})
-		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(w.graph.pause(min(o.reads, 1), o.reads, len(o.pointers))):
@@ -181,43 +169,29 @@ func (w *writer) pack(parts []part) *object {
 	o, key := &object{data: make([]byte, 0, size), written: make(chan struct{})}, ""
 	for _, p := range parts {
 		if p.fitsInPointer() {
-			p.pointer.Frames = w.appendFrames(nil, p.frames)
+			p.pointer.Frames = appendFrames(nil, p.frames)
 		} else {
 			if o.reads++; key == "" {
 				w.made++
 				key = w.config.Key(w.made)
 			}
 			offset := len(o.data)
-			o.data = w.appendFrames(o.data, p.frames)
+			o.data = appendFrames(o.data, p.frames)
 			p.pointer.Key, p.pointer.Offset, p.pointer.Size, p.pointer.Sum = key, int64(offset), p.size, xxh3.Hash(o.data[offset:])
 		}
 		o.pointers = append(o.pointers, p.pointer)
 	}
-	if key != "" {
-		w.stored[w.round] = append(w.stored[w.round], key)
-	}
 	return o
 }
 
-func (w *writer) appendFrames(b []byte, frames []queued) []byte {
+func appendFrames(b []byte, frames []queued) []byte {
 	for _, q := range frames {
-		b, w.round = append(q.AppendEnvelope(b, 0), q.Payload...), max(w.round, q.Attempt.Round)
+		b = append(q.AppendEnvelope(b, 0), q.Payload...)
 		if q.left != nil {
 			q.left()
 		}
 	}
 	return b
-}
-
-// takeOld returns the keys of the objects that nobody needs any more.
-func (w *writer) takeOld() (keys []string) {
-	maps.DeleteFunc(w.stored, func(round wire.Round, made []string) bool {
-		if round+keptRounds <= w.round {
-			keys = append(keys, made...)
-		}
-		return round+keptRounds <= w.round
-	})
-	return keys
 }
 
 func (w *writer) upload(ctx context.Context, s store.Store, o *object) error {
