@@ -65,6 +65,8 @@ type Coordinator struct {
 	Plan  Planner
 	// Deal, if not nil, returns the dealer of an attempt with some plan, or nil.
 	Deal func(Config, *joblog.Plan) machine.Dealer
+
+	tunnels tunnels
 }
 
 // Run starts the job, resumes it or finds it finished, and returns its report.
@@ -72,6 +74,7 @@ type Coordinator struct {
 // ErrOver if it is a standby that hears of a stop and does not end the job itself.
 func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 	defer c.Listener.Close()
+	defer c.tunnels.close()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	switch {
@@ -79,7 +82,8 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 		defer c.tell(ctx, stopped(c.Config.Job, c.Config))()
 	case c.Config.Succeeds != 0:
 		others := slices.DeleteFunc(slices.Clone(c.Config.Coordinators), func(a string) bool { return a == c.Address })
-		defer watchForStop(ctx, c.Authority, stopped(c.Config.Job, c.Config), others, stop)()
+		ways := append(directWays(others...), c.Config.relayedWays(c.Authority, c.Config.Job, c.Address)...)
+		defer watchForStop(ctx, c.Authority, stopped(c.Config.Job, c.Config), ways, stop)()
 	}
 	r, err := c.run(ctx)
 	if errors.Is(context.Cause(ctx), ErrOver) && (r == nil || r.Epoch == 0) {
