@@ -30,3 +30,10 @@ Since a kept seal is an ordinary file of the log, `_SUCCESS`, `verify`, rollback
 | A worker that is adopted after a takeover, and proves to have been replaced | Its seals are dropped before the round opens, and cost the attempt afterwards | Letting the dealer forget seals, for a case that needs two faults at once |
 | Many parts at once | Parts of sealed uploads go a few at a time, in order. Eight that share a link would all become durable at the end | |
 | Dead footers | A seal must follow 50 times its footer's bytes, so they are at most 2% | |
+
+## Who takes such files
+
+versitygw, MinIO and LocalStack publish any of four seals, also while the writer goes on (`test/conformance`). Amazon's S3 documents the same, and has not been tried.
+DuckDB, pyarrow, Polars, fastparquet and Spark read files with dead footers, and their prefixes; Spark also with splits of 100 kB (`internal/data/parquet/interop`).
+
+The test of the stores found one mistake: the check before an overwrite compared *all* of an upload's parts with the log's, and so called a sound prefix damaged.

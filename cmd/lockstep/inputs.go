@@ -120,7 +120,7 @@ func (n *stepNotes) print(w io.Writer, about string) {
 		if n.Ordered {
 			order = "the output keeps its order"
 		}
-		fmt.Fprintf(w, "  %-8s  %s%s in %s, for want of memory; %s\n", "spilled", about, display.Count(n.Spilled.Rows, "row"), display.Bytes(n.Spilled.Bytes), order)
+		fmt.Fprintf(w, "  %-8s  %s%s in %s, for want of memory or of a longer lifetime; %s\n", "spilled", about, display.Count(n.Spilled.Rows, "row"), display.Bytes(n.Spilled.Bytes), order)
 	}
 	table, heading := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), "steps"
 	for _, s := range n.Steps {

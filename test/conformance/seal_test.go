@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockstep/store"
+	"lockstep/test/s3server"
 )
 
 // sealedSpurts are one that just makes a part, one of several parts, and one that is too small to be followed by another.
@@ -31,7 +32,10 @@ func (p testStore) sealEach(upload store.Upload, data []byte, spurts []int) (sea
 }
 
 func anySealIsPublished(p testStore) {
-	data, size := random(34<<20), 0
+	data, size, publishers := random(34<<20), 0, 2
+	if s3server.Kind() == s3server.LocalStack { // See publishAtOnce.
+		publishers = 1
+	}
 	for i, spurt := range sealedSpurts {
 		key := string(rune('a' + i))
 		upload := p.begin(key)
@@ -41,7 +45,7 @@ func anySealIsPublished(p testStore) {
 			p.Fatalf("%+v does not describe the first %d bytes", seal, size)
 		}
 		p.expect(nil, p.CheckStaged(p.Context(), seal))
-		for _, err := range together(2, func(int) error { return p.Publish(p.Context(), seal) }) {
+		for _, err := range together(publishers, func(int) error { return p.Publish(p.Context(), seal) }) {
 			p.expect(nil, err)
 		}
 		p.expect(nil, p.CheckStaged(p.Context(), seal))

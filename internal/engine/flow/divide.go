@@ -32,8 +32,8 @@ func errNoRoom(what string) error {
 // indivisible reports whether all rows of a node's set must go to one bucket.
 func (n *Node) indivisible() bool { return n.traits().together == allRows }
 
-// FootprintOf returns that of a set which would be divided into so many pieces.
-func (r Room) FootprintOf(pieces int) float64 {
+// footprintOf returns that of a set which would be divided into so many pieces.
+func (r Room) footprintOf(pieces int) float64 {
 	return (float64(pieces) - 0.5) * divideTo * r.Bytes * float64(r.Ranks)
 }
 

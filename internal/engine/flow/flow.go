@@ -117,6 +117,8 @@ type Shortage struct {
 	Set plan.SetID
 	// Footprint is about what all of the set's rows need, if that is known.
 	Footprint float64
+	// Pieces, if not zero, says that the set fits, but takes too long. It should be divided into so many.
+	Pieces int
 	// OneKey says that the set fits, but a rank has no room for the partners of one key.
 	OneKey bool
 	// SortBy, if not nil, says that all sets fit. The output has no room for its files, unless its rows are sorted by these keys.
@@ -139,6 +141,9 @@ func (q *Query) GiveUp(why Shortage, room Room) error {
 		verdict = notBroadcast
 	case slices.ContainsFunc(q.Step.Sets, others) && n.Holding.Verdict < notBeside:
 		verdict = notBeside
+	}
+	if why.Pieces > 0 && verdict == notAlone {
+		why.Footprint = room.footprintOf(why.Pieces)
 	}
 	n.Holding.Lopsided = n.Holding.Lopsided || why.OneKey && q.scanned(n.held()) != nil // No hash would part its rows.
 	n.Holding.Verdict, n.Holding.Footprint, n.Holding.Name, q.Kept = verdict, max(n.Holding.Footprint, why.Footprint), 0, nil

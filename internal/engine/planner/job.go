@@ -25,6 +25,7 @@
 //	shares.go    a table's splits, their morsels, and the requests for those
 //	passes.go    those that larger workers have left unfinished
 //	smaller.go   plans a round again that was too much for a worker
+//	loading.go   divides a join whose partitions take too long to load
 //	results.go   takes in a round, also one in which something did not fit
 //	order.go     what a lookup tries before it spills
 package planner
@@ -142,6 +143,7 @@ func (j *job) takeResults(ctx context.Context) error {
 		j.plan.Discard = s.Files
 	}
 	if !taken.anew && taken.shortage == nil {
+		p.watchLoading(results)
 		return nil
 	}
 	j.Totals.GivenUp++

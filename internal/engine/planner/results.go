@@ -91,11 +91,12 @@ func (p *step) takeOverflow(o plan.Overflow) taken {
 	return t
 }
 
-// foreseenShortage returns one for a set of distinct keys that will not fit. Flow cannot tell, since only the pilot sample shows how many those are.
+// foreseenShortage returns one for a set of distinct keys that will not fit, or for a set that is too slow to load.
+// Flow cannot tell, since only the pilot sample shows how many the keys are, and how large the rows.
 func (p *step) foreseenShortage() *flow.Shortage {
 	room, need := p.job.room(), p.footprint(flow.Own)/p.Fullest
 	if !p.spec.Sets[flow.Own].Combines || p.Sides[skew.Build].Pilot.Rows == 0 || need <= float64(room.Ranks)*room.Bytes || !p.mustRead() {
-		return nil
+		return p.tooSlowToLoad(p.ownLoading())
 	}
 	return &flow.Shortage{Set: flow.Own, Footprint: need}
 }

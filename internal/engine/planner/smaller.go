@@ -101,7 +101,7 @@ func (p *step) replan() {
 func (p *step) giveUpForTime() bool {
 	const lastButOne = 3 // of a round's tries
 	p.Overruns++
-	return p.Overruns > 1 && p.giveUpBroadcast() || p.Overruns >= lastButOne && p.giveUpBuckets()
+	return p.Overruns > 1 && p.giveUpBroadcast() || p.Overruns >= lastButOne && (p.giveUpBuckets() || p.giveUpLoading())
 }
 
 // giveUpBuckets divides the step's set, as if for want of memory, if a round that only writes a few of its buckets is too long. No round can have less than one.
@@ -112,7 +112,7 @@ func (p *step) giveUpBuckets() bool {
 		return false
 	}
 	if merge := p.spec.Loaded[0].Merge; merge == nil || len(merge.Groups) > 0 {
-		p.GivesUp = &flow.Shortage{Set: flow.Own, Footprint: p.job.room().FootprintOf(pieces)}
+		p.GivesUp = &flow.Shortage{Set: flow.Own, Pieces: pieces}
 	}
 	return p.GivesUp != nil
 }

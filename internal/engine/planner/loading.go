@@ -1,0 +1,78 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"lockstep"
+	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
+)
+
+// Each generation of workers loads its partitions again, however short the rounds are. If that takes most of a life, the
+// join is divided as if for want of memory, into parts that load quickly. See journal/parts-that-fit-a-life.md.
+
+const (
+	// partLoading is the part of a life that loading a part should take.
+	partLoading = 0.15
+	// Dividing loses the order of the rows, so staying whole must take spillWorth times as long, or orderWorth for a sorted table.
+	spillWorth = 1.5
+	// A new worker needs this part of its life beyond its loading before it has a first row written.
+	firstRows = 0.1
+)
+
+// ownLoading returns the seconds that it should take to load a rank's buckets of the step's own set.
+func (p *step) ownLoading() float64 {
+	return p.beyondStart(lockstep.Phase{Read: int64(p.Held * p.Fullest * p.sentBytes(skew.Build))})
+}
+
+func (p *step) beyondStart(phase lockstep.Phase) float64 {
+	return (p.saved.Takes(phase) - p.saved.Takes()).Seconds()
+}
+
+// tooSlowToLoad returns a shortage if the rest of the join, with loadings of so many seconds, would take much longer than all of it in parts.
+func (p *step) tooSlowToLoad(loading float64) *flow.Shortage {
+	life, own := p.life(), &p.spec.Sets[flow.Own]
+	if !p.joins() || own.BroadcastPipe != nil || loading < 2*partLoading*life || p.Held <= float64(p.Progress.Set.Buckets) || !p.mustRead() {
+		return nil
+	}
+	rest, ranks := p.rest(probing), float64(p.ranks())
+	all := work{plan: p.Plan, phase: joining, waves: 1, rows: [2]float64{float64(p.Sides[skew.Build].Rows) / ranks, float64(p.Sides[skew.Probe].Rows) / ranks}}
+	left, again := p.workSeconds(rest), p.workSeconds(all)
+	if !p.Progress.Begun() && again < lifeUsed*life { // The first workers will do.
+		return nil
+	}
+	whole := left + loading*math.Ceil(left/max(life*(1-firstRows)-loading, 1e-6))
+
+	parts := math.Ceil(loading / (partLoading * life))
+	spooled := all.rows[skew.Build]*p.Sides[skew.Build].Passing*p.Sides[skew.Build].Packed + all.rows[skew.Probe]*p.Sides[skew.Probe].Passing*p.Sides[skew.Probe].Packed
+	inParts := p.beyondStart(lockstep.Phase{Read: int64(p.storedBytes(all)), Written: int64(spooled)}) + again/(1-partLoading) + parts*p.saved.Takes().Seconds()
+	worth := spillWorth
+	if p.sortedBy() != "" {
+		worth = orderWorth
+	}
+	if whole <= worth*inParts {
+		return nil
+	}
+	return &flow.Shortage{Set: flow.Own, Pieces: int(parts)}
+}
+
+// watchLoading gives the step up if most ranks have been slower to load than it was planned for. One slow link is no reason.
+func (p *step) watchLoading(results []plan.Result) {
+	seconds := make([]float64, len(results))
+	for rank, r := range results {
+		seconds[rank] = r.Loading.Seconds()
+	}
+	if slices.Sort(seconds); p.Phase == probing && !p.finished() && p.GivesUp == nil {
+		p.GivesUp = p.tooSlowToLoad(seconds[len(seconds)/2])
+	}
+}
+
+// giveUpLoading is for when fewer rows have not made a round fit a life. If loading is at all long, it is then taken to fill one.
+func (p *step) giveUpLoading() bool {
+	if p.Phase == probing && p.ownLoading() > partLoading*p.life() {
+		p.GivesUp = p.tooSlowToLoad(p.life())
+	}
+	return p.GivesUp != nil
+}
