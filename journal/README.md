@@ -18,6 +18,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [without-tcp-info](without-tcp-info.md): the socket's queues stand in for it, so the rules of healing stay the same.
 - [doctor](doctor.md): counts and measurements in place of a table, and how to time a link that has a burst.
 - [other-places](other-places.md): plain processes where namespaces are forbidden, and services that need only POSIX, for a Mac.
+- [no-inbound-port](no-inbound-port.md): the coordinator dials the relays, which report a silent worker; a silent relay convicts nobody.
 - [shared-services](shared-services.md): what one certificate or one address can take from a service, and where versions go.
 
 ## Rounds and faults
@@ -89,6 +90,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [downloads before the plan](downloads-before-the-plan.md): planning is bound by the limit on reads, so a worker fetches one file meanwhile, and no more.
 - [leftover-round](leftover-round.md): a rank that is replaced, late or out of memory leaves its rows to the others.
 - [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
+- [text-files](text-files.md): how a file with no footer is divided, why a quoted line end never splits a row, and where types differ from DuckDB's.
 - [morsels](morsels.md): one definition for Parquet and text, and for work that is divided by its output.
 - [late-in-any-stage](late-in-any-stage.md): what keeps a healthy rank from leaving its work while it waits for the network or knows its rows only roughly.
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.
@@ -159,6 +161,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [commit-to-tables](commit-to-tables.md): workers write files in a table's own form, and its library commits them once for each txn.
 - [overwrite-from-the-table-itself](overwrite-from-the-table-itself.md): a table's files are refused as the input of its overwrite, since the checks that made them safe had no end.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
+- [packed-rows](packed-rows.md): a build row is packed once, by a code from a sample, and nothing is compressed between ranks.
 - [partner-dictionaries](partner-dictionaries.md): a partner is copied and hashed once for a row group, and the plan says which strings are plain.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
 - [output-codec](output-codec.md): Zstandard pays only where the link is clearly the limit, and none of its options makes it much cheaper.

@@ -29,6 +29,8 @@ type Table struct {
 	SortedBy string
 	Unique   []int
 	Prose    []int `json:",omitempty"`
+	// Codes has, for the fields that were asked about, what table.Table.Codes has returned.
+	Codes map[int][]columnar.Code
 
 	// These last only until the next plan is made.
 	name    string
@@ -58,7 +60,7 @@ func (t *Table) choose(ctx context.Context, in *table.Table, whole *columnar.Sch
 		return err
 	}
 	t.Rows, t.RowBytes, t.Columns, t.Pruned = in.Rows, in.Bytes/float64(max(in.Rows, 1)), float64(len(in.Schema.Leaves)), in.Pruned > 0
-	t.Fields = make([]field, len(fields))
+	t.Estimated, t.Fields = in.IsText(), make([]field, len(fields))
 	for i, f := range in.Schema.Fields {
 		if f.Nested {
 			t.Fields[i].Nested = f.End - f.First
@@ -114,6 +116,16 @@ func (t *Table) clustered(field int) bool {
 		t.Clustered[field] = t.in.Clustered(field)
 	}
 	return t.Clustered[field]
+}
+
+func (t *Table) codes(field int) []columnar.Code {
+	if _, known := t.Codes[field]; !known && t.in != nil && t.peeked {
+		if t.Codes == nil {
+			t.Codes = map[int][]columnar.Code{}
+		}
+		t.Codes[field] = t.in.Codes(field)
+	}
+	return t.Codes[field]
 }
 
 // prefetches reports whether its pieces are fetched whole. They are not if that would fetch other
