@@ -171,7 +171,7 @@ type Plan struct {
 	Least int `json:"least,omitempty"`
 	// Retry says that the round takes up work which the last one left.
 	Retry bool `json:"retry,omitempty"`
-	// Keep has the places, among the attempt's seals, of those that count. It is not stored: their files go into the entry's Save.
+	// Keep has the places, among the attempt's seals, of those that count. It is not stored: they go into the entry's Save.
 	Keep []int `json:"-"`
 	// Discard has, in order, the keys of the files of this entry's Save that are not to be published.
 	Discard []string `json:"discard,omitempty"`
@@ -190,9 +190,11 @@ type Checkpoint struct {
 	State  map[string]Blob `json:"state,omitempty"`
 	Files  []File          `json:"files,omitempty"`
 	Report []byte          `json:"report,omitempty"`
+	// Seals are those that the next plan has kept. Their files are among Files.
+	Seals []Seal `json:"seals,omitempty"`
 	// Puts are the objects that the step wrote for any rank to read.
 	Puts []Blob `json:"puts,omitempty"`
-	// Closed says that the round did without the rank. The checkpoint then has nothing but the files of kept seals, and Incarnation is the rank's floor.
+	// Closed says that the round did without the rank. The checkpoint then has nothing but kept seals and their files, and Incarnation is the rank's floor.
 	Closed bool `json:"closed,omitempty"`
 
 	Sent     wire.Totals `json:"sent"`
@@ -202,6 +204,14 @@ type Checkpoint struct {
 	Took  time.Duration `json:"took"`
 	// At is when the coordinator accepted it.
 	At time.Duration `json:"at"`
+}
+
+// Seal is a piece of work that counts. Nothing but an audit reads it.
+type Seal struct {
+	// Incarnation may be an earlier one than the checkpoint's, or that of a closed rank.
+	Incarnation wire.Incarnation `json:"incarnation"`
+	Note        []byte           `json:"note,omitempty"`
+	Files       []string         `json:"files,omitempty"`
 }
 
 // Blob is one piece of a rank's state in the store.
@@ -215,6 +225,4 @@ type Blob struct {
 type File struct {
 	store.Staged
 	Rows int64 `json:"rows"`
-	// SealedBy is the worker whose seal a plan has kept. It may be an earlier one than the checkpoint's, or that of a closed rank.
-	SealedBy wire.Incarnation `json:"sealed_by,omitempty"`
 }

@@ -36,6 +36,7 @@ type eventIndex struct {
 	closed   map[acceptance]bool
 	passed   map[rankIn][]observation
 	sealed   map[work][]Object
+	began    map[work]bool
 	// allFinished is, by save entry and file, when its last checkpoint was made.
 	allFinished map[[2]int]time.Time
 	// disturbed is set if there was any fault or replacement.
@@ -81,7 +82,7 @@ func (j *judge) indexEvents() {
 	*s = eventIndex{
 		admitted: map[Holder]bool{}, opened: map[Attempt]bool{}, finished: map[work]observation{},
 		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{},
-		closed: map[acceptance]bool{}, passed: map[rankIn][]observation{}, sealed: map[work][]Object{},
+		closed: map[acceptance]bool{}, passed: map[rankIn][]observation{}, sealed: map[work][]Object{}, began: map[work]bool{},
 	}
 	issued := map[uint64]bool{}
 	j.each(func(e Event, at timestamp) {
@@ -93,6 +94,8 @@ func (j *judge) indexEvents() {
 			s.opened[e.Attempt] = true
 		case "finished":
 			s.finished[work{e.Holder, e.Attempt}] = observation{at, e.Checkpoint}
+		case "began":
+			s.began[work{e.Holder, e.Attempt}] = true
 		case "sealed":
 			w := work{e.Holder, e.Attempt}
 			s.sealed[w] = append(s.sealed[w], e.Checkpoint...)
@@ -120,10 +123,16 @@ func (j *judge) checkSaves() {
 		for rank, c := range e.Save.Checkpoints {
 			w := work{Holder{rank, c.Incarnation}, e.Save.Attempt}
 			kept := map[string]bool{}
-			for _, f := range c.Files {
-				if by := (work{Holder{rank, f.SealedBy}, w.Attempt}); f.SealedBy != 0 {
-					kept[f.Key] = true
-					j.witness(Durability, slices.Contains(j.seen.sealed[by], f.Object), "%v is saved with %d bytes of %s, which %v never sealed", w.Attempt, f.Size, f.Key, by.Holder)
+			for _, s := range c.Seals {
+				by := work{Holder{rank, s.Incarnation}, w.Attempt}
+				j.require(Staleness, s.Incarnation <= c.Incarnation, "%v is saved with a seal of %v, who came after its checkpoint", w.Attempt, by.Holder)
+				j.witness(Staleness, j.seen.began[by], "%v is saved with a seal of %v, who never began it", w.Attempt, by.Holder)
+				for _, key := range s.Files {
+					i := slices.IndexFunc(c.Files, func(f stagedFile) bool { return f.Key == key })
+					if j.require(Manifest, i >= 0 && !kept[key], "%v keeps a seal of %s twice, or without the file", w.Attempt, key) {
+						j.witness(Durability, slices.Contains(j.seen.sealed[by], c.Files[i].Object), "%v is saved with %d bytes of %s, which %v never sealed", w.Attempt, c.Files[i].Size, key, by.Holder)
+					}
+					kept[key] = true
 				}
 			}
 			if c.Closed {

@@ -65,6 +65,13 @@ type checkpoint struct {
 	Report         []byte
 	Puts           []Object
 	Closed         bool
+	Seals          []seal
+}
+
+type seal struct {
+	Incarnation uint64
+	Note        []byte
+	Files       []string
 }
 
 func (c checkpoint) objects() []Object {
@@ -77,15 +84,16 @@ func (c checkpoint) objects() []Object {
 
 // unsealed returns the checkpoint without the files that a plan has kept from seals.
 func (c checkpoint) unsealed() checkpoint {
-	c.Files = slices.DeleteFunc(slices.Clone(c.Files), func(f stagedFile) bool { return f.SealedBy != 0 })
+	c.Files = slices.DeleteFunc(slices.Clone(c.Files), func(f stagedFile) bool {
+		return slices.ContainsFunc(c.Seals, func(s seal) bool { return slices.Contains(s.Files, f.Key) })
+	})
 	return c
 }
 
 type stagedFile struct {
 	Object
-	Handle   string
-	Rows     int64
-	SealedBy uint64 `json:"sealed_by"`
+	Handle string
+	Rows   int64
 }
 
 // upload is the multipart upload in which the file waits on S3.

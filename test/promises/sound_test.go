@@ -204,7 +204,7 @@ func (s *fakeRecord) save(round int, next map[string]any) {
 		}
 		if round == 2 {
 			c["report"] = asCBOR(reportOf(rank))
-			c["files"] = []stagedFile{{Object{partName(rank), 4, hash("rows")}, fmt.Sprint("upload", rank, " mark"), 5, 0}}
+			c["files"] = []stagedFile{{Object{partName(rank), 4, hash("rows")}, fmt.Sprint("upload", rank, " mark"), 5}}
 		}
 		checkpoints = append(checkpoints, c)
 	}

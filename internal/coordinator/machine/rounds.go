@@ -112,7 +112,7 @@ func (m *Machine) onDone(r wire.Rank, attempt wire.Attempt, done *joblog.Checkpo
 		return
 	}
 	c := *done
-	c.Incarnation, c.At = m.ranks[r].incarnation, m.now
+	c.Incarnation, c.At, c.Seals = m.ranks[r].incarnation, m.now, nil
 	m.attempt.accept(r, &c)
 	m.record(event.Event{Kind: event.Accepted, Rank: r, Incarnation: c.Incarnation, Checkpoint: c.Objects()})
 	if m.attempt.finished == len(m.ranks) {

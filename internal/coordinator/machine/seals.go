@@ -118,7 +118,7 @@ func (m *Machine) repeatOrder(r wire.Rank) {
 	}
 }
 
-// keep puts the files of some seals into a save, each in the place of the whole file if that is there.
+// keep puts some seals into a save, and each of their files in the place of the whole file if that is there.
 func (b *sealBook) keep(places []int, save *joblog.Save) error {
 	kept, added := map[string]bool{}, map[wire.Rank][]joblog.File{}
 	for _, i := range places {
@@ -126,13 +126,15 @@ func (b *sealBook) keep(places []int, save *joblog.Save) error {
 			return fmt.Errorf("the plan keeps seal %d, and the round has %d", i, len(b.seals))
 		}
 		s := &b.seals[i]
+		logged := joblog.Seal{Incarnation: s.Incarnation, Note: s.Note}
 		for _, f := range s.Files {
 			if kept[f.Key] {
 				return fmt.Errorf("the plan keeps two seals of %s", f.Key)
 			}
-			kept[f.Key], f.SealedBy = true, s.Incarnation
-			added[s.Rank] = append(added[s.Rank], f)
+			kept[f.Key], logged.Files = true, append(logged.Files, f.Key)
 		}
+		c := &save.Checkpoints[s.Rank]
+		c.Seals, added[s.Rank] = append(c.Seals, logged), append(added[s.Rank], s.Files...)
 	}
 	for r, files := range added {
 		c := &save.Checkpoints[r]

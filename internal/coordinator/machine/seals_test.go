@@ -88,9 +88,10 @@ func TestThePlanChoosesAmongTheSealsOfTheLivingAndTheDead(t *testing.T) {
 		t.Error("an upload is discarded before the log has the choice")
 	}
 	s.Appended(actionsOf[Append](s)[0].Entry)
-	a, c := fileOf("a", 1), fileOf("c", 1)
-	a.SealedBy, c.SealedBy = first(0), first(2)
-	if got := s.log.Files(); !slices.Equal(got, []joblog.File{fileOf("whole", 9), a, c}) {
+	if got, want := fmt.Sprint(s.log.Saved.Checkpoints[2].Seals), fmt.Sprint([]joblog.Seal{{Incarnation: first(2), Note: []byte("c1"), Files: []string{"c"}}}); got != want {
+		t.Errorf("the closed rank has the seals %s, not %s", got, want)
+	}
+	if got := s.log.Files(); !slices.Equal(got, []joblog.File{fileOf("whole", 9), fileOf("a", 1), fileOf("c", 1)}) {
 		t.Errorf("the log has %+v", got)
 	}
 	if got := actionsOf[Discard](s); len(got) != 1 || len(got[0].Uploads) != 1 || got[0].Uploads[0].Key != "b" {

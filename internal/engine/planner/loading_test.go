@@ -47,7 +47,7 @@ func TestAJoinIsDividedIfNoRoundFitsALifeAndLoadingIsLong(t *testing.T) {
 	for life, divides := range map[time.Duration]bool{5 * time.Minute: true, 15 * time.Minute: false} {
 		p := onSlowLinks(t, life, 20).Step
 		p.Phase = probing
-		if p.giveUpForTime() || p.giveUpForTime() || p.giveUpForTime() != divides {
+		if early := [...]bool{p.giveUpForTime(), p.giveUpForTime()}; early[0] || early[1] || p.giveUpForTime() != divides {
 			t.Errorf("with lives of %v, after %d overruns the step gives up for %+v", life, p.Overruns, p.GivesUp)
 		}
 	}
