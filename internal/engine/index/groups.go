@@ -7,8 +7,8 @@ type Groups struct {
 	// rows has each key's rows together, from starts[key] to starts[key+1]. If no
 	// key has several there are no starts, and rows[key+1] is its row or None.
 	rows, starts []int32
-	// inOrder says that the one row of each key has its number, which spares a cache miss.
-	inOrder bool
+	// The one row of each of the first inOrder keys has the key's number, which spares a cache miss.
+	inOrder int32
 }
 
 // Range is the rows From to To, not including To.
@@ -17,12 +17,12 @@ type Range struct{ From, To int32 }
 // NewGroups groups rows by their keys, which are numbers below n. A key's rows
 // come as they do in order, which must cover each row once.
 func NewGroups(keyOf []int32, n int, order []Range) *Groups {
-	g := &Groups{rows: slices.Repeat([]int32{None}, n+1), inOrder: len(keyOf) == n}
+	g := &Groups{rows: slices.Repeat([]int32{None}, n+1)}
 	for row, key := range keyOf {
 		if g.rows[key+1] != None {
 			return sortIntoGroups(keyOf, n, order)
 		}
-		g.rows[key+1], g.inOrder = int32(row), g.inOrder && int(key) == row
+		g.rows[key+1], g.inOrder = int32(row), g.inOrder+int32(bit(int(key) == row)&bit(int(g.inOrder) == row))
 	}
 	return g
 }
@@ -56,13 +56,16 @@ func (g *Groups) Rows(key int32) []int32 {
 	return g.rows[key+1:][:bit(g.rows[key+1] != None)]
 }
 
+// only returns the row of a key, or None, if no key has several.
+func (g *Groups) only(key int32) int32 {
+	isInOrder := (key - g.inOrder) >> 31
+	return g.rows[(key+1)&^isInOrder] & (key | ^isInOrder)
+}
+
 // Count returns how many rows a key has, which may be None.
 func (g *Groups) Count(key int32) int32 {
-	if g.inOrder {
-		return int32(bit(key != None))
-	}
 	if g.starts == nil {
-		return int32(bit(g.rows[key+1] != None))
+		return int32(bit(g.only(key) != None))
 	}
 	return g.starts[key+1] - g.starts[max(key, 0)]
 }
@@ -142,12 +145,12 @@ func (g *Groups) Match(keys []int32, most int, room *Pairs, do func(Pairs) error
 //
 //go:noinline
 func (g *Groups) matchUnique(keys []int32, p Pairs) (n int) {
-	rows, found := g.rows, p.Rows[:len(keys)]
-	if g.inOrder {
+	found := p.Rows[:len(keys)]
+	if int(g.inOrder) == g.Len() {
 		found = keys
 	} else {
 		for place, key := range keys {
-			found[place] = rows[key+1]
+			found[place] = g.only(key)
 		}
 	}
 	for place, row := range found {
