@@ -1,14 +1,20 @@
 """Tables in files of text."""
 
 import gzip
+import json
 import pathlib
+import random
+from typing import Any
 
 import pyarrow as pa
+import pysam
+import pysam.bcftools
 import pytest
 
 import lockstep
 
 SAMPLES = [{"id": "007", "ref": "T", "lot": "1E5"}, {"id": "8", "ref": "T", "lot": "1.10"}]
+REGIONS = [{"chrom": "01", "chromStart": 5, "chromEnd": 9}, {"chrom": "2", "chromStart": 0, "chromEnd": 3}]
 
 
 @pytest.fixture(autouse=True)
@@ -29,6 +35,10 @@ def save(name: str, text: str) -> str:
         ("it's $a [1]!.CSV", "\ufeffid,ref,lot\r\n007,T,1E5\r\n8,T,1.10\r\n", "#types=string", SAMPLES),
         ("excel.csv", "id;ref;lot\n007;T;1E5\n8;T;1.10\n", "#types=ref:string,lot:string", SAMPLES),
         ("sheets/a.tsv.gz", "id\tref\tlot\n007\tT\t1E5\n8\tT\t1.10\n", "#types=string", SAMPLES),
+        ("a.bed", 'browser position chr1:1-9\ntrack name="a b"\n# made today\n01\t5\t9\n2\t0\t3\n', "", REGIONS),
+        ("a.bed.bgz", "#chrom\tstart\tend\n01\t5\t9\n2\t0\t3\n", "", REGIONS),
+        ("b.bed.gz", "01\t5\t9\t007\n2\t0\t3\t007\n", "", [region | {"name": "007"} for region in REGIONS]),
+        ("c.bed", "01\t5\t9\tL1#LINE\n2\t0\t3\tL1#LINE\n", "", [region | {"name": "L1#LINE"} for region in REGIONS]),
     ],
 )
 def test_a_file_of_text_keeps_its_text(name: str, text: str, options: str, want: list[dict[str, object]]) -> None:
@@ -51,3 +61,64 @@ def test_the_ranks_of_a_program_read_each_row_once(name: str) -> None:
     pathlib.Path("p.py").write_text("# lockstep-input: {args}\n" + program)
     got = lockstep.run("p.py", args=table, out="out", workers=3, run_id="a").dataset().to_table().sort_by("k")
     assert got == pa.table({"k": pa.array(range(10, 60_000), pa.int32()), "note": [f"a\n{k};b" for k in range(10, 60_000)]})
+
+
+KEYS = [("Integer", "1"), ("Integer", "A"), ("Float", "1"), ("Float", "."), ("String", "1"), ("String", ".")]
+
+
+def draw_vcf(name: str, draw: random.Random, samples: list[str], records: int) -> None:
+    def value(kind: str, number: str, alts: int) -> str:
+        one = {"Integer": lambda: draw.randint(-99, 10**6), "Float": lambda: draw.randint(-999, 999) / 8}.get(
+            kind, lambda: draw.choice(["x", "é|y", "007"])
+        )
+        return ",".join("." if draw.random() < 0.1 else str(one()) for _ in range({"1": 1, "A": alts}.get(number, 3)))
+
+    lines = ["##fileformat=VCFv4.3", "##contig=<ID=1>", "##contig=<ID=X>", '##INFO=<ID=DB,Number=0,Type=Flag,Description="a, b">']
+    lines += [f'##FILTER=<ID={f},Description="">' for f in ("q", "s")] + ['##FORMAT=<ID=GT,Number=1,Type=String,Description="">']
+    lines += [
+        f'##{of}=<ID=K{i},Number={n},Type={t},Description="">' for of in ("INFO", "FORMAT") for i, (t, n) in enumerate(KEYS)
+    ]
+    lines.append("\t".join("#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT".split() + samples))
+    for pos in range(1, records + 1):
+        alts, info, keys = draw.randint(1, 2), draw.sample(range(6), draw.randint(0, 6)), draw.sample(range(6), draw.randint(0, 4))
+        cells = [draw.choice("1X"), str(pos), draw.choice([".", f"rs{pos}"]), "A", ",".join(["C", "<DEL>"][:alts])]
+        cells += [value("Float", "1", 1), draw.choice([".", "PASS", "q;s"])]
+        cells += [";".join([f"K{i}={value(*KEYS[i], alts)}" for i in info] + ["DB"] * (pos % 2)) or "."]
+        cells += [":".join(["GT"] + [f"K{i}" for i in keys])]
+        for _ in samples:
+            values = [value(*KEYS[i], alts) for i in keys[: draw.randint(0, 6)]]
+            cells.append(":".join([draw.choice(["0/1", "1|1", "./.", "0", "."]), *values]))
+        lines.append("\t".join(cells))
+    pathlib.Path(name).write_text("\n".join(lines) + "\n")
+
+
+def by_htslib(name: str) -> list[list[str]]:
+    keys = [f"K{i}" for i in range(len(KEYS))]
+    fields = "%CHROM %POS %ID %REF %ALT %QUAL %FILTER %INFO/DB " + " ".join(f"%INFO/{k}" for k in keys)
+    text = pysam.bcftools.query("-f", fields + "[ %SAMPLE %GT " + " ".join(f"%{k}" for k in keys) + "]\n", name)
+    return [line.split(" ") for line in text.splitlines()]
+
+
+def as_htslib_spells(row: dict[str, Any]) -> list[str]:
+    def spell(value: object, separator: str = ",") -> str:
+        if isinstance(value, list):
+            return separator.join(map(spell, value))
+        return "." if value is None or value is False else f"{value:g}" if isinstance(value, float | bool) else str(value)
+
+    info = row["info"] or dict.fromkeys(range(1 + len(KEYS)))
+    values = [row[name] for name in ("chrom", "pos", "id", "ref", "alt", "qual")] + [spell(row["filter"], ";"), *info.values()]
+    return [spell(value) for value in values + [value for genotype in row["genotypes"] for value in genotype.values()]]
+
+
+def test_drawn_vcfs_give_the_rows_of_htslib_while_workers_die() -> None:
+    pathlib.Path("calls").mkdir()
+    draw = random.Random(1)
+    draw_vcf("calls/a.vcf", draw, ["s1", "s2", "s3"], 6000)
+    draw_vcf("b.vcf", draw, ["s3", "t"], 9000)
+    pysam.tabix_compress("b.vcf", "calls/b.vcf.gz")
+    faults = [{"on": {"event": "meshed"}, "do": "kill"}, {"on": {"event": "saved", "round": 1}, "do": "kill"}]
+    pathlib.Path("faults.json").write_text(json.dumps({"seed": 1, "faults": faults}))
+    result = lockstep.sql("SELECT * FROM t", tables={"t": "calls"}, out="out", workers=4, rounds=3, faults="faults.json")
+    got = [as_htslib_spells(row) for row in result.dataset().to_table().to_pylist()]
+    assert sorted(got) == sorted(by_htslib("calls/a.vcf") + by_htslib("calls/b.vcf.gz"))
+    assert result.report["replacements"] > 0

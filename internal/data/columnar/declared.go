@@ -95,7 +95,7 @@ func declaredLeaf(name string) (e format.SchemaElement, _ error) {
 	nanos := format.TimeUnit{Value: &format.NanoSeconds{}}
 	e.Type.Set(format.Int64)
 	e.LogicalType.Value = map[string]format.LogicalTypeValue{
-		"": &format.NullType{}, "uuid": &format.UUIDType{}, "time": &format.TimeType{Unit: micros},
+		"": &format.NullType{}, "uuid": &format.UUIDType{}, "json": &format.JsonType{}, "time": &format.TimeType{Unit: micros},
 		"timestamp_ntz":    &format.TimestampType{Unit: micros},
 		"timestamp_ns":     &format.TimestampType{Unit: nanos, IsAdjustedToUTC: true},
 		"timestamp_ntz_ns": &format.TimestampType{Unit: nanos},
@@ -108,6 +108,9 @@ func declaredLeaf(name string) (e format.SchemaElement, _ error) {
 	switch {
 	case name == "":
 		e.Type.Set(format.Int32)
+	case name == "json":
+		e.Type.Set(format.ByteArray)
+		e.ConvertedType.Set(deprecated.Json)
 	case name == "uuid", has("fixed(%d)", &l.Width):
 		e.Type.Set(format.FixedLenByteArray)
 		e.TypeLength.Set(int32(l.Width))

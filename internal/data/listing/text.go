@@ -41,12 +41,12 @@ func (l *Listing) chooseText(ctx context.Context, options []string) (err error) 
 	if l.Text, err = text.ParseOptions(strings.Join(options, "")); err != nil {
 		return fmt.Errorf("in %s, %w", l.Source, err)
 	}
-	// In a directory, a .txt is more often a note than a table.
+	// In a directory, a .txt or a .json is more often a note than a table.
 	isNote := func(f File) bool {
-		return l.Text.Format == "" && !f.named && strings.EqualFold(path.Ext(f.URL), ".txt")
+		return l.Text.Format == "" && !f.named && note.MatchString(f.URL)
 	}
 	first := slices.IndexFunc(l.Files, func(f File) bool { return l.FormatOf(f) != "" && !isNote(f) })
-	if first < 0 && (l.Text.Given || slices.ContainsFunc(l.searches, func(at searchPath) bool { return strings.HasSuffix(strings.ToLower(at.glob), ".txt") })) {
+	if first < 0 && (l.Text.Given || slices.ContainsFunc(l.searches, func(at searchPath) bool { return note.MatchString(at.glob) })) {
 		first, isNote = slices.IndexFunc(l.Files, isNote), func(File) bool { return false }
 	}
 	isText := first >= 0 && l.Source.Declared() == "" && len(l.deleted) == 0
@@ -79,6 +79,7 @@ func (l *Listing) lacksParquet(ctx context.Context, named File) (bool, error) {
 }
 
 var (
+	note = re(`(?i)\.(txt|json)$`)
 	// companion matches the files that tools keep beside text, and packed matches text that is compressed in a way that cannot be read.
 	companion = re(`(?i)\.(tbi|csi|gzi|idx|md5|sha\d+|crc)$`)
 	packed    = re(`(?i)\.(zst|zstd|bz2|xz|lz4|zip|snappy)$`)

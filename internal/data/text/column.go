@@ -20,14 +20,19 @@ type column struct {
 	leaves []*column
 
 	// These are for a leaf. place is that of out in a batch, and scalar is nil for a string.
-	leaf   *columnar.Leaf
-	place  int
-	out    *columnar.Column
-	scalar scalar
+	leaf    *columnar.Leaf
+	place   int
+	out     *columnar.Column
+	scalar  scalar
+	reading Reading
+
+	// These are for JSON. A struct counts its visits, and each member knows the last that it was seen in. places has one more than that of each.
+	visits, seenIn int
+	places         map[string]int
 }
 
 // columnsOf returns all fields of a schema, of which some leaves are wanted.
-func columnsOf(schema *columnar.Schema, leaves []int, readings map[string]Reading) (fields []*column) {
+func columnsOf(schema *columnar.Schema, leaves []int, l *Layout) (fields []*column) {
 	places := make(map[*columnar.Leaf]int, len(leaves))
 	for place, leaf := range leaves {
 		places[&schema.Leaves[leaf]] = place
@@ -36,7 +41,10 @@ func columnsOf(schema *columnar.Schema, leaves []int, readings map[string]Readin
 	build = func(t columnar.Type, path string, def, rep uint8) *column {
 		c := &column{name: t.Name, path: path, form: t.Form, def: def + uint8(mem.Bit(t.Nullable)), rep: rep, leaf: t.Leaf}
 		if place, wanted := places[t.Leaf]; wanted {
-			c.place, c.leaves, c.scalar = place, []*column{c}, scalarOf(t.Leaf, readings[path])
+			if c.reading = l.Readings[path]; l.Format == VCF { // Its header states every type.
+				c.reading |= stated
+			}
+			c.place, c.leaves, c.scalar = place, []*column{c}, scalarOf(t.Leaf, c.reading)
 		}
 		for _, child := range t.Children {
 			if t.Form == columnar.Struct {
@@ -92,14 +100,54 @@ func (c *column) blank(def, rep uint8) {
 	}
 }
 
-// null appends a NULL.
-func (c *column) null(rep uint8) { c.blank(c.def-1, rep) }
+// null appends a NULL, and empty a list or a map with no elements.
+func (c *column) null(rep uint8)  { c.blank(c.def-1, rep) }
+func (c *column) empty(rep uint8) { c.blank(c.def, rep) }
+
+// beginList gives a leaf the levels of a row that has so many slots in its outermost list.
+func (c *column) beginList(def uint8, n int) {
+	out := c.out
+	mem.Fill(mem.Extend(&out.Def, n), def)
+	reps := mem.Extend(&out.Rep, n)
+	mem.Fill(reps, 1)
+	reps[0], out.Starts = 0, append(out.Starts, len(out.Rep))
+}
+
+// nullList appends a row in whose outermost list it is NULL so many times.
+func (c *column) nullList(n int) {
+	for _, leaf := range c.leaves {
+		leaf.beginList(c.def-1, n)
+		if out, width := leaf.out, leaf.leaf.Width; width > 0 {
+			clear(mem.Extend(&out.Data, n*width))
+		} else {
+			offsets := mem.Extend(&out.Offsets, n)
+			for i := range offsets {
+				offsets[i] = len(out.Data)
+			}
+		}
+	}
+}
+
+// add appends a value to a leaf that is wanted.
+func (c *column) add(value []byte, rep uint8) error {
+	c.begin(c.def, rep)
+	if out := c.out; c.scalar == nil {
+		out.Data = append(out.Data, value...)
+		out.Offsets = append(out.Offsets, len(out.Data))
+	} else if !c.scalar(mem.Extend(&out.Data, c.leaf.Width), value) {
+		return c.misfit(value)
+	}
+	return nil
+}
 
 // misfit is the error for a value that its type cannot hold.
 func (c *column) misfit(value []byte) error {
 	wider := "string"
 	if _, isNumber := parseFloat(value, false); isNumber && c.leaf.Kind == columnar.Int {
 		wider = "double"
+		if _, isWhole := parseInt(value, false); isWhole {
+			wider = "int64"
+		}
 	}
 	return fmt.Errorf("column %q has the value %q, which does not fit its type, %s: %s", c.path, brief(value), typeOf(c.leaf), advise("types=%s:%s", inOption(c.path), wider))
 }

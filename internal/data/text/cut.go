@@ -32,7 +32,9 @@ type cutter struct {
 	ended bool // text has the file's end
 	step  int
 	// unquoted is an offset of text before which, from the last row on, no quote is.
-	unquoted int
+	unquoted   int
+	passesOver func(*cutter, []byte) bool
+	section    section
 	// passed has, if it is not nil, how far the unpacker had reached with each length of the text.
 	passed []progress
 }
@@ -46,7 +48,7 @@ const (
 )
 
 func (f *File) cut(ctx context.Context, s span) *cutter {
-	return &cutter{File: f, in: f.open(ctx, s), span: s, longest: LongestRow, stop: unseen, step: firstStep}
+	return &cutter{File: f, passesOver: f.grammar.passesOver, in: f.open(ctx, s), span: s, longest: LongestRow, stop: unseen, step: firstStep}
 }
 
 // hold makes the text have so many bytes, unless the file ends first.
@@ -126,7 +128,7 @@ func (c *cutter) isComment(line []byte) bool {
 
 // isRow is false for the lines that a format passes over. If there is only one column, an empty line is its NULL.
 func (c *cutter) isRow(line []byte) bool {
-	return (len(line) > 0 || c.Width == 1) && !c.isComment(line)
+	return (len(line) > 0 || c.Width == 1) && (c.passesOver == nil || !c.passesOver(c, line)) && !c.isComment(line)
 }
 
 // enter moves to the range's first row.
@@ -213,6 +215,9 @@ func (c *cutter) drop(n, room int) {
 
 // leave checks, after the range's last row, that the reader of the next range begins with the row that follows.
 func (c *cutter) leave() error {
+	if c.stop != unseen && c.Format == GFF3 {
+		return c.checkSection()
+	}
 	if c.stop == unseen || c.Quote == 0 {
 		return nil
 	}

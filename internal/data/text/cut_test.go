@@ -140,10 +140,14 @@ func TestAFileIsSureToHaveItsFirstRows(t *testing.T) {
 
 // FuzzAnyTextGivesOneAnswerHoweverItIsCut also wants no panic, and no error but an Error from a scan.
 func FuzzAnyTextGivesOneAnswerHoweverItIsCut(f *testing.F) {
-	for i, text := range []string{"a,b\n1,\"x\n2,y\"\n3,\"\"\"\"\n", "a\tb\n\n#c\n1.5\t2020-01-02 03:04\n"} {
-		f.Add(uint8(i), text)
-	}
 	formats := strings.Split(sortedKeys(grammars), ", ")
+	for format, text := range map[Format]string{
+		CSV: "a,b\n1,\"x\n2,y\"\n3,\"\"\"\"\n", TSV: "#c\na\tb\n\n1.5\t2020-01-02 03:04\n", JSONLines: `{"a":[{"b":"\n"},null],"c":{}}` + "\n" + `{"a":[],"d":1e5}`,
+		VCF: vcf("INFO/F/A/Float FORMAT/L/./Integer", " FORMAT a b", "1 5 . A C,T 1 q;s F=1,.;DB GT:L 0/1:1,2 .", "1 6 . A . . . . L . 3"),
+		BED: tabs("track·a\n1 5 9 n 0 + 5 9 0 2 1,2, 0,2\n"), GTF: tabs("1 h e 1 9 . + 0 a·\"b\";·a·2;\n"), GFF3: tabs("1 h e 1 9 . + 0 a=%3B;a=c\n##FASTA\n>a\nAC\n"),
+	} {
+		f.Add(uint8(slices.Index(formats, string(format))), text)
+	}
 	f.Fuzz(func(t *testing.T, format uint8, text string) {
 		table, err := inspect("t."+formats[int(format)%len(formats)], []byte(text))
 		if err != nil || table.Files[0].Positions == 0 || len(table.Unreadable) > 0 {

@@ -15,12 +15,14 @@ type delimited struct {
 	*Syntax
 	columns []*column
 	// cellOf has the cell of each column, or -1 if the file lacks it.
-	cellOf []int
-	cells  []extent
+	cellOf     []int
+	cells      []extent
+	format     Format
+	attributes attributes
 }
 
 func newDelimited(f *File, fields []*column) parser {
-	d, places := &delimited{Syntax: &f.Syntax, columns: wanted(fields)}, make(map[string]int, len(f.names))
+	d, places := &delimited{Syntax: &f.Syntax, format: f.Format, columns: wanted(fields)}, make(map[string]int, len(f.names))
 	for cell, name := range f.names {
 		places[columnar.LowerName(name)] = cell + 1
 	}
@@ -40,6 +42,8 @@ func (d *delimited) parse(text []byte, rows []extent) (err error) {
 			for range rows {
 				c.null(0)
 			}
+		case c.form != columnar.Value || d.format == GFF3 && cell < attributesCell && c.scalar == nil:
+			err = d.addEach(c, text, d.cells[cell:], len(rows))
 		case c.scalar == nil:
 			d.addStrings(c.out, text, d.cells[cell:], rows)
 		default:
@@ -85,6 +89,27 @@ func (d *delimited) addScalars(c *column, text []byte, cells []extent, rows int)
 	return nil
 }
 
+// addEach is for the columns whose cells take more than that: attributes, lists, which may end in a comma, and strings with escapes.
+func (d *delimited) addEach(c *column, text []byte, cells []extent, rows int) (err error) {
+	for i := range rows {
+		cell := cells[i*d.Width]
+		switch value := cell.of(text); {
+		case d.isNull(value):
+			c.null(0)
+		case c.form == columnar.Map:
+			err = d.attributes.add(c, value, d.format)
+		case c.form == columnar.List:
+			err = c.addDotted(bytes.TrimSuffix(value, []byte{','}), ',', 0)
+		default:
+			err = c.add(unescaped(value), 0)
+		}
+		if err != nil {
+			return placed(cell.from, err)
+		}
+	}
+	return nil
+}
+
 // splitAll appends the cells of some rows.
 func (s *Syntax) splitAll(cells []extent, text []byte, rows []extent) (_ []extent, err error) {
 	quoted := s.Quote != 0 && len(rows) > 0 && bytes.IndexByte(text[rows[0].from:rows[len(rows)-1].to], s.Quote) >= 0
@@ -100,7 +125,7 @@ func (s *Syntax) split(cells []extent, text []byte, row extent, quoted bool) (_ 
 	if quoted {
 		cells, err = s.splitQuoted(cells, text, row)
 	} else {
-		cells = splitAt(cells, text, row, s.Delimiter, s.Width+2)
+		cells = s.splitPlain(cells, text, row, s.Width+2)
 	}
 	n, last := len(cells)-first, len(cells)-1
 	switch {
@@ -114,6 +139,23 @@ func (s *Syntax) split(cells []extent, text []byte, row extent, quoted bool) (_ 
 		return cells, flawAt(row.from, "the row has %d of %d cells: %q. If it is a comment, %s", n, s.Width, brief(row.of(text)), advise("comment=#"))
 	}
 	return cells, flawAt(row.from, "the row has %d of %d cells: %q", n, s.Width, brief(row.of(text)))
+}
+
+// splitPlain appends the cells of a row that has no quotes. It may stop once there are so many.
+func (s *Syntax) splitPlain(cells []extent, text []byte, row extent, most int) []extent {
+	if !s.Runs {
+		return splitAt(cells, text, row, s.Delimiter, most)
+	}
+	for at, limit := row.from, len(cells)+most; at < row.to && len(cells) < limit; at++ {
+		from := at
+		for at < row.to && text[at] > ' ' {
+			at++
+		}
+		if at > from {
+			cells = append(cells, extent{from, at})
+		}
+	}
+	return cells
 }
 
 // splitAt appends the parts of a row between its delimiters. It may stop once there are so many.
@@ -155,7 +197,10 @@ func (c *cutter) readNames(at int) ([]string, error) {
 	for i, cell := range cells {
 		names[i] = string(cell.of(line))
 	}
-	return c.cellNames(trimmed(names)), placed(at, err)
+	if c.Format != VCF {
+		names = c.cellNames(trimmed(names))
+	}
+	return names, placed(at, err)
 }
 
 // cellNames gives each cell a name of its own, as DuckDB does, from those that some have.

@@ -84,7 +84,7 @@ func TestBadInputNamesItsPlace(t *testing.T) {
 		{"t.csv#types=a:int8", "a\n128\n", "error: line 2"},
 		{"t.csv#types=a:decimal(3,1)", "a\n1.25\n", "error: line 2"},
 		{"t.csv", "", "error: it is empty"},
-		{"t.csv", "\n\n", "error: it has no header and no rows"},
+		{"t.csv", "\n\n", "error: it is empty"},
 		{"t.csv", "\xff\xfea\x00", "error: UTF-16"},
 		{"t.csv", "a,b\n1,\"" + strings.Repeat("x\n", longestQuoted) + "\"\n", "error: not within 2 MiB"},
 		{"t.csv", "a,b\n" + strings.Repeat("x", LongestRow+1), "error: line 2: the row is longer than 64 MiB"},

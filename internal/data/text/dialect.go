@@ -143,7 +143,7 @@ func beginDelimited(c *cutter, l *Layout, o *Options) (observer, error) {
 		if _, _, err := c.row(from); err != nil && !errors.Is(err, ErrEnd) {
 			return nil, err
 		}
-		return nil, &Error{File: c.URL, Cause: errors.New("it has no header and no rows: remove it, or write it again")}
+		return nil, &Error{File: c.URL, Cause: errors.New("it is empty, as a failed export leaves a file: remove it, or write it again")}
 	}
 	titled := false
 	if o.skip == nil {

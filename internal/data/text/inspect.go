@@ -84,12 +84,15 @@ func (t *Table) declare(o *Options) error {
 		all.unite(f.shape)
 		f.shape = nil
 	}
-	if err := all.state(o); err != nil {
+	if err := all.state(o, t.Files[0].Format); err != nil {
 		return fmt.Errorf("%s: %w", t.Files[0].url, err)
 	}
-	d, v := columnar.Declared{Type: "struct"}, verdict{dates: o.dates, readings: map[string]Reading{}, unreadable: map[string]error{}}
+	d, v := columnar.Declared{Type: "struct"}, verdict{format: t.Files[0].Format, dates: o.dates, readings: map[string]Reading{}, unreadable: map[string]error{}}
 	for _, column := range all.children {
 		d.Fields = append(d.Fields, v.declare(column, column.name, column.name))
+	}
+	if len(d.Fields) == 0 {
+		return fmt.Errorf("%s has no keys, so it has no columns: %s", t.Files[0].url, advise("types=NAME:TYPE,..."))
 	}
 	var err error
 	if t.Schema, _, err = d.Fit(nil); err != nil {
@@ -133,7 +136,10 @@ func (t *Table) weigh(ctx context.Context, files []Stored) error {
 }
 
 func summarize(ctx context.Context, s Stored, format Format, o *Options, isDeep bool) (_ *Summary, err error) {
-	f := &File{Stored: s, Layout: &Layout{Format: format, Syntax: Syntax{LineEnd: '\n', NamesAt: -1}}}
+	f := &File{Stored: s, grammar: grammars[format], Layout: &Layout{Format: format, Syntax: Syntax{LineEnd: '\n', NamesAt: -1}}}
+	if err := o.suit(format); err != nil {
+		return nil, &Error{File: s.URL, Cause: err}
+	}
 	if f.Packing, err = packingOf(ctx, s); err != nil {
 		return nil, err
 	}
@@ -145,7 +151,7 @@ func summarize(ctx context.Context, s Stored, format Format, o *Options, isDeep 
 	if err == nil {
 		err = summary.sample(c, seer, isDeep)
 	}
-	if err != nil || !isDeep || c.ended || f.Sequential() {
+	if err != nil || !isDeep || f.grammar.isTyped || c.ended || f.Sequential() {
 		return summary, c.explain(ctx, 0, err)
 	}
 	return summary, summary.sampleWindows(ctx, f, seer, c.in.reached())
@@ -167,12 +173,17 @@ func (c *cutter) begin(o *Options) (observer, error) {
 		c.LineEnd = '\r'
 	}
 	c.Header = int64(c.at)
-	return grammars[c.Format].begin(c, c.Layout, o)
+	return c.grammar.begin(c, c.Layout, o)
 }
 
 // sample shows the first rows to an observer, and estimates the file's from them.
 func (s *Summary) sample(c *cutter, seer observer, isDeep bool) (err error) {
-	mostBytes := map[bool]int{true: sampleBytes, false: windowBytes}[isDeep]
+	mostBytes := windowBytes
+	if isDeep && c.grammar.isTyped {
+		mostBytes = lastStep
+	} else if isDeep {
+		mostBytes = sampleBytes
+	}
 	var rows []extent
 	var whole bool
 	for first := c.at; len(rows) <= sampleRows && (c.at-first < mostBytes || len(rows) < 2) && c.at-first < LongestRow && !whole; {

@@ -21,6 +21,7 @@ type Options struct {
 	// Declared are more types, of columns that the files need not have.
 	Declared map[string]string
 
+	said             []string
 	delimiter, quote *byte
 	header           *bool
 	skip             *int
@@ -108,11 +109,22 @@ func ParseOptions(text string) (*Options, error) {
 		if setters[name] == nil {
 			return nil, fmt.Errorf("there is no option %q: choose from %s", name, sortedKeys(setters))
 		}
+		o.said = append(o.said, name)
 		if err := setters[name](o, value); err != nil {
 			return nil, fmt.Errorf("the option %q is not valid: %w", option, err)
 		}
 	}
 	return o, nil
+}
+
+// suit refuses an option that a format would ignore.
+func (o *Options) suit(format Format) error {
+	for _, name := range o.said {
+		if !slices.Contains(strings.Fields("format types "+grammars[format].options), name) {
+			return fmt.Errorf("the format %s has no option %q", format, name)
+		}
+	}
+	return nil
 }
 
 func character(value string, named map[string]byte) (*byte, error) {

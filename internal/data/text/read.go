@@ -16,14 +16,15 @@ import (
 type File struct {
 	Stored
 	*Layout
-	// names are those of its cells, or for a VCF, of its samples.
+	grammar grammar
+	// names are those of its cells.
 	names []string
 	marks bookmarks
 }
 
 // Open reads a file's header.
 func Open(ctx context.Context, s Stored, l *Layout) (*File, error) {
-	f := &File{Stored: s, Layout: l}
+	f := &File{Stored: s, Layout: l, grammar: grammars[l.Format]}
 	if l.Names != nil || l.NamesAt < 0 {
 		f.names = f.cellNames(l.Names)
 		return f, nil
@@ -129,8 +130,8 @@ func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, schema *columnar.Sc
 		return 0, ErrEnd
 	}
 	if c.parser == nil {
-		c.columns = columnsOf(schema, leaves, c.file.Readings)
-		c.parser = grammars[c.file.Format].parser(c.file, c.columns)
+		c.columns = columnsOf(schema, leaves, c.file.Layout)
+		c.parser = c.file.grammar.parser(c.file, c.columns)
 	}
 	for i, leaf := range leaves {
 		b.Columns[i].Reset(&schema.Leaves[leaf])

@@ -81,10 +81,14 @@ func (k kinds) width() int {
 type shape struct {
 	name string
 	form columnar.Form
-	// kinds is anyKind until a value is seen.
-	kinds    kinds
+	// kinds is anyKind until a value is seen, and zero if its values have no type in common.
+	kinds kinds
+	// children are a struct's members, or a list's element. Their names are told apart by case only if exact is set.
 	children []*shape
 	byName   map[string]*shape
+	exact    bool
+	// isList makes it a list of what the rest describes, which holds a single value too. lenient is for a type that a format states.
+	isList, lenient bool
 	// stated is the type that a user has named.
 	stated string
 }
@@ -93,48 +97,93 @@ func newShape(name string) *shape { return &shape{name: name, kinds: anyKind} }
 
 func (s *shape) isUnseen() bool { return s.kinds == anyKind && s.form == columnar.Value }
 
-// member returns that of a struct, which it adds if need be.
+// takeForm reports whether it has a form, or has had none so far. Otherwise its values have no type in common.
+func (s *shape) takeForm(form columnar.Form) bool {
+	if s.isUnseen() {
+		s.form = form
+	} else if s.form != form {
+		s.form, s.kinds, s.children, s.byName = columnar.Value, 0, nil, nil
+	}
+	return s.form == form
+}
+
+func (s *shape) key(name string) string {
+	if s.exact {
+		return name
+	}
+	return columnar.LowerName(name)
+}
+
+// member returns one of its children, which it adds if need be.
 func (s *shape) member(name string) *shape {
-	key := columnar.LowerName(name)
+	key := s.key(name)
 	if s.byName[key] == nil {
 		if s.byName == nil {
 			s.byName = map[string]*shape{}
 		}
-		s.byName[key], s.form = newShape(name), columnar.Struct
+		s.byName[key], s.form = newShape(name), cmp.Or(s.form, columnar.Struct)
 		s.children = append(s.children, s.byName[key])
 	}
 	return s.byName[key]
 }
 
-// unite adds what is known of the same column in another file, and reports whether that changes anything.
+// unite adds what is known of the same column from elsewhere, and reports whether that changes anything.
 func (s *shape) unite(other *shape) (changed bool) {
-	changed, s.kinds = s.kinds&other.kinds != s.kinds, s.kinds&other.kinds
-	for _, child := range other.children {
-		changed = s.member(child.name).unite(child) || changed
+	form, was, members := s.form, s.kinds, len(s.children)
+	s.exact, s.isList, s.lenient = s.exact || other.exact, s.isList || other.isList, s.lenient || other.lenient
+	if !other.isUnseen() && s.takeForm(other.form) {
+		s.kinds &= other.kinds
+		for _, child := range other.children {
+			changed = s.member(child.name).unite(child) || changed
+		}
 	}
-	return changed
+	return changed || s.form != form || s.kinds != was || len(s.children) != members
+}
+
+// find returns the shape that has a path below it, or nil. It adds the last member if that is allowed.
+func (s *shape) find(path string, mayAdd bool) *shape {
+	for s.form == columnar.List && len(s.children) > 0 {
+		s = s.children[0]
+	}
+	if found := s.byName[s.key(path)]; found != nil {
+		return found
+	}
+	for _, child := range s.children {
+		if n := len(child.name); n < len(path) && path[n] == '.' && s.key(path[:n]) == s.key(child.name) && child.form != columnar.Value {
+			return child.find(path[n+1:], mayAdd || child.exact)
+		}
+	}
+	if mayAdd && s.form == columnar.Struct {
+		return s.member(path)
+	}
+	return nil
 }
 
 // state gives the table's columns the types that a user has named.
-func (s *shape) state(o *Options) error {
+func (s *shape) state(o *Options, format Format) error {
+	s.form = columnar.Struct
 	for name, declared := range o.Declared {
-		if column := s.byName[columnar.LowerName(name)]; column != nil {
+		if column := s.byName[s.key(name)]; column != nil && !column.exact {
 			column.stated = declared
 		}
 	}
-	types := o.Types
-	for _, path := range slices.Sorted(maps.Keys(types)) {
-		if column := s.byName[columnar.LowerName(path)]; column != nil {
-			column.stated = types[path]
-		} else if path != "" {
+	for _, path := range slices.Sorted(maps.Keys(o.Types)) {
+		if path == "" {
+			continue
+		}
+		column := s.find(path, format == JSONLines)
+		switch {
+		case column == nil:
 			return fmt.Errorf("a type is given for %q, but the columns are %s", path, s.names())
+		case column.exact || format == VCF && column == s.find("genotypes."+sampleMember, false):
+			return fmt.Errorf("%q cannot be given a type: give one to a key, as in info.AF or genotypes.DP", path)
 		}
-		if strings.HasSuffix(types[path], "[]") {
-			return fmt.Errorf("the column %q cannot be a list", path)
-		}
+		column.stated = o.Types[path]
 	}
 	for _, column := range s.children {
-		column.stated = cmp.Or(column.stated, types[""])
+		if !column.exact {
+			column.stated = cmp.Or(column.stated, o.Types[""])
+		}
 	}
 	return nil
 }
@@ -149,33 +198,70 @@ func (s *shape) names() string {
 
 // A verdict is what follows from a table's shape besides its types.
 type verdict struct {
+	format   Format
 	dates    Reading // as a user has said
 	readings map[string]Reading
 	// unreadable says why, by the name of a field.
 	unreadable map[string]error
 }
 
+// mostMembers is as many keys as DuckDB takes for those of a struct. Objects that have more are maps.
+const mostMembers = 200
+
 // declare returns the type of a shape that has some path, in some field.
 func (v *verdict) declare(s *shape, field, path string) columnar.Declared {
-	d := columnar.Declared{Name: s.name, Type: "string"}
-	k := s.kinds &^ map[Reading]kinds{dayFirst: monthFirstKinds, monthFirst: dayFirstKinds}[v.dates]
-	best := candidates[bits.TrailingZeros32(uint32(k|asString))]
-	if !s.isUnseen() {
-		d.Type = best.name
+	d := columnar.Declared{Name: s.name}
+	switch key := (columnar.Declared{Type: "string", Required: true}); {
+	case s.stated != "" || s.form == columnar.Value:
+		d.Type = v.declareValue(s, field, path)
+	case s.form == columnar.List:
+		d.Type, d.Fields = "list", []columnar.Declared{v.declare(s.member(""), field, path)}
+	case s.form == columnar.Map:
+		d.Type, d.Fields = "map", []columnar.Declared{key, {Type: "string"}}
+	case v.format == JSONLines && (len(s.children) == 0 || len(s.children) > mostMembers):
+		value := newShape("")
+		for _, child := range s.children {
+			value.unite(child)
+		}
+		d.Type, d.Fields = "map", []columnar.Declared{key, v.declare(value, field, path)}
+	case len(s.children) > 0: // Otherwise it has only NULL.
+		d.Type = "struct"
+		for _, child := range s.children {
+			d.Fields = append(d.Fields, v.declare(child, field, path+"."+child.name))
+		}
 	}
-	reading := cmp.Or(best.reading, v.dates)
-	if s.stated != "" {
-		d.Type, reading = s.stated, reading|stated
-	}
-	isDate := d.Type == "date" || strings.HasPrefix(d.Type, "timestamp")
-	if isDate && best.reading == dayFirst && k&monthFirstKinds != 0 {
-		v.unreadable[field] = fmt.Errorf("the dates in column %q may have the day or the month first: %s, or #dates=mdy", path, advise("dates=dmy"))
-	}
-	if !isDate {
-		reading &= stated
-	}
-	if reading != 0 && d.Type != "string" {
-		v.readings[path] = reading
+	if element, isList := strings.CutSuffix(d.Type, "[]"); isList || s.isList && s.stated == "" {
+		d.Type = element
+		return columnar.Declared{Name: s.name, Type: "list", Fields: []columnar.Declared{d}}
 	}
 	return d
+}
+
+func (v *verdict) declareValue(s *shape, field, path string) string {
+	k := s.kinds &^ map[Reading]kinds{dayFirst: monthFirstKinds, monthFirst: dayFirstKinds}[v.dates]
+	best := candidates[bits.TrailingZeros32(uint32(k|asString))]
+	if s.isUnseen() || k == 0 {
+		best = candidate{name: "string"}
+	}
+	if (s.isUnseen() || k == 0) && v.format == JSONLines {
+		best.name = "json"
+	} else if k == 0 && s.stated == "" {
+		v.unreadable[field] = fmt.Errorf("%s is declared both as a flag and as a value: %s", path, advise("types=%s:string", inOption(path)))
+	}
+	name, reading := cmp.Or(s.stated, best.name), cmp.Or(best.reading, v.dates)
+	if !strings.HasPrefix(name, "date") && !strings.HasPrefix(name, "timestamp") {
+		reading = 0
+	} else if best.reading == dayFirst && k&monthFirstKinds != 0 {
+		v.unreadable[field] = fmt.Errorf("the dates in column %q may have the day or the month first: %s, or #dates=mdy", path, advise("dates=dmy"))
+	}
+	if s.stated != "" || s.lenient && name != "string" {
+		reading |= stated
+	}
+	if strings.HasPrefix(name, "json") {
+		reading = asWritten
+	}
+	if reading != 0 {
+		v.readings[path] = reading
+	}
+	return name
 }

@@ -24,8 +24,13 @@ type Format string
 
 // The formats.
 const (
-	CSV Format = "csv"
-	TSV Format = "tsv"
+	CSV       Format = "csv"
+	TSV       Format = "tsv"
+	JSONLines Format = "jsonl"
+	VCF       Format = "vcf"
+	BED       Format = "bed"
+	GTF       Format = "gtf"
+	GFF3      Format = "gff3"
 )
 
 // A grammar is what this package knows of one format.
@@ -34,14 +39,30 @@ type grammar struct {
 	begin func(*cutter, *Layout, *Options) (observer, error)
 	// parser returns what fills some columns from the rows of a file, which has that header.
 	parser func(f *File, columns []*column) parser
+	// passesOver, if not nil, reports whether a line is no row, although it is not empty and no comment.
+	passesOver func(*cutter, []byte) bool
+	// isTyped says that the values do not decide the types, so that a small sample will do.
+	isTyped bool
+	// options are those that it has besides format and types.
+	options string
 }
+
+const ofDelimited = "comment dates delim header names null quote skip"
 
 var grammars = map[Format]grammar{
-	CSV: {beginDelimited, newDelimited},
-	TSV: {beginDelimited, newDelimited},
+	CSV:       {begin: beginDelimited, parser: newDelimited, options: ofDelimited},
+	TSV:       {begin: beginDelimited, parser: newDelimited, options: ofDelimited},
+	JSONLines: {begin: beginJSON, parser: newObjects, passesOver: func(_ *cutter, line []byte) bool { return isBlank(line) }, options: "dates"},
+	VCF:       {begin: beginVCF, parser: newRecords, isTyped: true},
+	BED:       {begin: beginFeatures, parser: newDelimited, passesOver: isBrowserLine, options: "names"},
+	GTF:       {begin: beginFeatures, parser: newDelimited, passesOver: isBrowserLine, isTyped: true, options: "names"},
+	GFF3:      {begin: beginFeatures, parser: newDelimited, passesOver: isNoFeature, isTyped: true, options: "names"},
 }
 
-var suffixes = map[string]Format{"csv": CSV, "txt": CSV, "tsv": TSV, "tab": TSV}
+var suffixes = map[string]Format{
+	"csv": CSV, "txt": CSV, "tsv": TSV, "tab": TSV, "jsonl": JSONLines, "ndjson": JSONLines, "json": JSONLines,
+	"vcf": VCF, "gvcf": VCF, "bed": BED, "gtf": GTF, "gff3": GFF3, "gff": GFF3,
+}
 
 var suffix = regexp.MustCompile(`(?i)\.(\w+?)(\.b?gz)?$`)
 
@@ -88,6 +109,8 @@ type Syntax struct {
 	LineEnd byte
 	// Quote is zero if there is none. Escape comes before a quote within quotes, and may be that itself.
 	Delimiter, Quote, Escape byte `json:",omitempty"`
+	// Runs says that several delimiters together are one.
+	Runs bool `json:",omitempty"`
 	// Comment begins the lines that are no rows, and Null is the cell that is NULL besides the empty one.
 	Comment, Null string `json:",omitempty"`
 	// Width is the cells of a row. Their names are Names, or else in the line at the offset NamesAt, or else, if that is negative, made up.
@@ -169,6 +192,8 @@ func placed[T int | int32](at T, err error) error {
 const (
 	// LongestRow is in bytes of text.
 	LongestRow = 64 << 20
+	// mostCells bounds the columns of a table, and the members of one of its structs.
+	mostCells = 1 << 20
 	// longestQuoted bounds a quoted value that has a line end. So far a reader must look to know that it does not begin within one.
 	longestQuoted = 2 << 20
 )

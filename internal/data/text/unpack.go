@@ -73,7 +73,7 @@ var unreadable = []struct{ magic, is string }{
 func packingOf(ctx context.Context, s Stored) (Packing, error) {
 	first := make([]byte, min(s.Object.Size, bgzipHeader))
 	if len(first) == 0 {
-		return Plain, &Error{File: s.URL, Cause: errors.New("it is empty, as a failed export leaves a file: remove it, or write it again")}
+		return Plain, nil
 	}
 	if err := s.Store.ReadAt(ctx, s.Object, first, 0); err != nil {
 		return Plain, fmt.Errorf("reading %s: %w", s.URL, err)

@@ -24,6 +24,8 @@ const (
 	// dayFirst and monthFirst allow dates that end in their year.
 	dayFirst
 	monthFirst
+	// asWritten is for a column that has any JSON, as text.
+	asWritten
 )
 
 // A scalar writes a value as its column stores it, and reports whether it fits.
@@ -212,7 +214,7 @@ func parseUUID(slot, value []byte) bool {
 // typeNames has the types that a user can state, and SQL's names for them.
 var typeNames = map[string]string{
 	"boolean": "", "int8": "tinyint", "int16": "smallint", "int32": "integer", "int64": "bigint", "float": "real", "double": "", "string": "varchar", "binary": "blob",
-	"date": "", "time": "", "timestamp": "timestamptz", "timestamp_ntz": "", "uuid": "",
+	"date": "", "time": "", "timestamp": "timestamptz", "timestamp_ntz": "", "uuid": "", "json": "",
 }
 
 // typeNamed returns the name that columnar.Declared has for a type. A list of such values keeps its [].

@@ -1,0 +1,131 @@
+package text
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// tabs has a tab for each space, and a space for each raised dot.
+var tabs = strings.NewReplacer(" ", "\t", "·", " ").Replace
+
+const vcfTypes = "chrom:string pos:int64 id:string ref:string alt[]:string qual:double filter[]:string "
+
+func vcf(declared, samples string, records ...string) string {
+	text := "##fileformat=VCFv4.2\n"
+	for d := range strings.FieldsSeq(declared) {
+		parts := strings.Split(d, "/")
+		text += "##" + parts[0] + "=<ID=" + parts[1] + `,Description="a, \"b\" >, Type=Flag",Number=` + parts[2] + ",Type=" + parts[3] + ">\n"
+	}
+	return text + tabs("#CHROM POS ID REF ALT QUAL FILTER INFO"+samples+"\n"+strings.Join(append(records, ""), "\n"))
+}
+
+func TestAVCFRecordIsOneRow(t *testing.T) {
+	const sites = "1 5 . A . . . "
+	check(t, []example{
+		{"t.vcf", vcf("INFO/N/1/Integer INFO/F/A/Float INFO/S/1/String INFO/B/0/Flag", "", "01 5 rs1;rs2 A C,<DEL> 1e2 q10;s5 F=0.1,.;S=a,b;B;N=+3", "X 0 . N . . PASS N=.;F=.", sites+"."),
+			vcfTypes + "info.N:int64 info.F[]:double info.S:string info.B:boolean genotypes[].sample:string / 01|5|rs1;rs2|A|C;<DEL>|100|q10;s5|3|0.1;~|a,b|true|~~~" +
+				" / X|0|~|N|~~~|~|PASS|~|~~~|~|false|~~~ / 1|5|~|A|~~~|~|~~~|~~|~~~~|~~|~~|~~~"},
+		{"t.vcf", vcf("FORMAT/GT/1/String FORMAT/AD/R/Integer FORMAT/Q/1/Float", " FORMAT a b·c", sites+". GT:AD:Q 0/1:3,4:.5 ./.", sites+". Q:GT 1:. .:1|1"),
+			vcfTypes + "info:which has only NULL genotypes[].sample:string genotypes[].GT:string genotypes[].AD[]:int32 genotypes[].Q:double" +
+				" / 1|5|~|A|~~~|~|~~~|~|a;b c|0/1;./.|3,4;~~~|0.5;~ / 1|5|~|A|~~~|~|~~~|~|a;b c|~;1|1|~~~;~~~|1;~"},
+		{"t.vcf", vcf("INFO/N/1/Integer INFO/n/1/String", " FORMAT a", sites+"N=1;n=x GT 1") + "\f" + vcf("INFO/N/./Float", " FORMAT b c", sites+"N=1.5,2 DP 7 8"),
+			vcfTypes + "info.N[]:double info.n:string genotypes[].sample:string genotypes[].GT:string genotypes[].DP:int32" +
+				" / 1|5|~|A|~~~|~|~~~|1|x|a|1|~ / 1|5|~|A|~~~|~|~~~|1.5;2|~|b;c|~;~|7;8"},
+		{"t.vcf#types=info.X:int8[]", vcf("", "", sites+"X=1,2"), vcfTypes + "info.X[]:int8 genotypes[].sample:string / 1|5|~|A|~~~|~|~~~|1;2|~~~"},
+		{"t.vcf", vcf("INFO/N/1/Integer", ""), vcfTypes + "info.N:int64 genotypes[].sample:string"},
+
+		{"t.vcf", vcf("", "", sites+"X=1"), "error: line 3: the header does not declare the type of info.X: declare it, or add #types=info.X:string"},
+		{"t.vcf", vcf("", " FORMAT a", sites+". X 1"), "error: line 3: the header does not declare the type of genotypes.X"},
+		{"t.vcf", vcf("INFO/N/1/Whole", ""), `error: line 2: N has the type "Whole"`},
+		{"t.vcf", vcf("INFO/N/1/Integer", "", sites+"N=1.5"), `error: line 4: column "info.N" has the value "1.5"`},
+		{"t.vcf", vcf("INFO/N/1/Integer", "", sites+"N=1;N=2"), "error: line 4: INFO has two values for N"},
+		{"t.vcf", vcf("", " FORMAT a", sites+". DP 3000000000"), "error: add #types=genotypes.DP:int64"},
+		{"t.vcf", vcf("", " FORMAT a b", sites+". GT 1"), "error: line 3: the record has 10 cells, and the header 11"},
+		{"t.vcf", vcf("", " FORMAT a", sites+". GT 1:2"), "error: line 3: a sample has more values"},
+		{"t.vcf", vcf("", " FORMAT a a"), `error: line 2: the sample "a" comes twice`},
+		{"t.vcf", vcf("INFO/N/1/Integer", "") + "\f" + vcf("INFO/N/0/Flag", ""), "error: info.N is declared both as a flag and as a value"},
+		{"t.vcf", tabs(sites + ".\n"), "error: line 1: the header has no line that begins with #CHROM"},
+		{"t.vcf#skip=1", vcf("", ""), `error: the format vcf has no option "skip"`},
+	})
+}
+
+func TestFieldsOfAVCFThatAreNotWantedAreNotParsed(t *testing.T) {
+	table := must(inspect("t.vcf", []byte(vcf("INFO/N/1/Integer INFO/M/1/Integer", " FORMAT a b", "1 x . A . x . N=x;M=2;X GT:DP:GQ 0:1:x 1:2"))))
+	var leaves []int
+	for i, leaf := range table.Schema.Leaves {
+		if name := leaf.Path[len(leaf.Path)-1]; name == "M" || name == "DP" {
+			leaves = append(leaves, i)
+		}
+	}
+	if rows, err := table.scan(must(table.open(0)), 0, 1, leaves...); err != nil || !slices.Equal(rows, []string{"2|1;2"}) {
+		t.Error(rows, err)
+	}
+}
+
+const (
+	gffTypes = "start:int64 end:int64 score:double strand:string "
+	gff3     = "seqid:string source:string type:string " + gffTypes + "phase:int64 attributes[].key:string attributes[].value:string"
+	gtf      = "seqname:string source:string feature:string " + gffTypes + "frame:int64 attributes[].key:string attributes[].value:string"
+	bed3     = "chrom:string chromStart:int64 chromEnd:int64"
+)
+
+func TestFeaturesHaveTheColumnsOfTheirSpecifications(t *testing.T) {
+	check(t, []example{
+		{"t.bed", tabs("browser·position·1:1-9\ntrack·name=\"a·b\"\n#chrom start end\n01 5 9\n··\ntrack·name=c\ntracker 0 3\r\n"), bed3 + " / 01|5|9 / tracker|0|3"},
+		{"t.bed", "chrom start  end name\n1  5 9 007\n", bed3 + " name:string / 1|5|9|007"},
+		{"t.bed", "", bed3},
+		{"t.bed", tabs("1 5 9 L1#a·\"b 0 . 5 9 0,0,0 2 1,2, 0,2 x\n"), bed3 + " name:string score:int64 strand:string thickStart:int64 thickEnd:int64 itemRgb:string blockCount:int64 " +
+			"blockSizes[]:int64 blockStarts[]:int64 column12:string / 1|5|9|L1#a \"b|0|~|5|9|0,0,0|2|1;2|0;2|x"},
+		{"t.bed#names=c,s,e,depth&types=depth:double", tabs("1 5 9 .5\n"), "c:string s:int64 e:int64 depth:double / 1|5|9|0.5"},
+		{"t.bed", tabs("1 5 9\n1 5\n"), "error: line 2: the row has 2 of 3 cells"},
+		{"t.bed", tabs("1 5 x\n"), `error: line 1: column "chromEnd" has the value "x"`},
+
+		{"t.gtf", tabs("#!build·x\n1 h exon 1 9 . + 0 gene_id·\"g;1\";·tag·\"a\";·level·2;·tag·\"b\";·level·3;·tag·\"\";·#·note\n1 . gene 1 9 1.5 . . .\n"),
+			gtf + " / 1|h|exon|1|9|~|+|0|gene_id;tag;level|g;1;a,b,;2,3 / 1|~|gene|1|9|1.5|~|~|~~|~~~"},
+		{"t.gtf", tabs("1 h exon 1 9 . + 0 gene_id·\"g\n"), "error: line 1: the quotes of the attribute \"gene_id\" do not pair"},
+		{"t.gtf", tabs("1 h exon 1 9 . + 0 ID=g\n"), "error: add #format=gff3"},
+		{"t.gff", tabs("1 h exon 1 9 . + 0 gene_id·\"g\"\n"), "error: add #format=gtf"},
+		{"t.gff3", tabs("##gff-version·3\nc%3E1 . CDS 1 9 . - 2 ID=a%3Bb%2;Parent=p,q;·Note=5%·%C3%A9;\n###\n##FASTA\n>c one\nACGT\nacgt*\n"),
+			gff3 + " / c>1|~|CDS|1|9|~|-|2|ID;Parent;Note|a;b%2;p,q;5% é"},
+		{"t.gff3", tabs("c . CDS 1 9 . - 2 .\nchrX\n"), "error: line 2: the row has 1 of 9 cells"},
+	})
+}
+
+func TestSequencesAfterFeaturesAreNoRowsWhereverTheFileIsCut(t *testing.T) {
+	feature := tabs("c . CDS 1 9 . - 2 ID=a\n")
+	for text, isValid := range map[string]bool{feature + feature + "##FASTA\n>c\nACGT\nACGT\n\nACGT\n": true, feature + "#\n\nchrX\n" + feature: false, "#\nchrX\n": false} {
+		table := must(inspect("t.gff3", []byte(strings.Replace(text, "chrX", "#hrX", 1))))
+		table.stored[0].Store = &inMemory{data: []byte(text)}
+		table.Files[0].Positions = int64(len(text))
+		for ranges := range int64(len(text)) {
+			if rows, err := table.rows(1 + ranges); (err == nil) != isValid || isValid && len(rows) != 2 {
+				t.Errorf("%q in %d ranges gives %q: %v", text, 1+ranges, rows, err)
+			}
+		}
+	}
+}
+
+func TestALineOfJSONIsOneRow(t *testing.T) {
+	many := strings.Repeat(`{"a":1,"s":{"x":[1]}}`+"\n", 60_000)
+	late := func(line string) string { return many[:len(many)/2] + line + "\n" + many + many }
+	check(t, []example{
+		{"t.jsonl", `{"a":1,"b":"é\n\ud83d\ude00"}` + "\r\n \n" + `{ "c" : true , "\u0061" : 2.5 }` + "\nnull\n" + `{"a":NaN}`, "a:double b:string c:boolean / 1|é\n😀|~ / 2.5|~|true / ~|~|~ / NaN|~|~"},
+		{"t.ndjson", `{"l":[[1,null],[],null],"s":{"x":[{"y":"5"}]}}` + "\n" + `{"l":[],"s":{}}`, "l[][]:int64 s.x[].y:string / 1,~;~~;~~~|5 / ~~~~|~~~~"},
+		{"t.jsonl", `{"m":1,"n":null,"e":{},"d":"2020-01-02"}` + "\n" + `{"m": {"x": [1, "y"]}}`, `m:string n:string e[].key:string e[].value:string d:date / 1|~|~|~~|2020-01-02 / {"x":[1,"y"]}|~|~~|~~~|~`},
+		{"t.jsonl#types=a:string,b:int32,s.y:json", `{"a":1,"b":"2","s":{"x":1}}`, "a:string b:int32 s.x:int64 s.y:string / 1|2|1|~"},
+		{"t.jsonl", late(`{"a":1.5}`), `error: line 30001: column "a" has the value "1.5", which does not fit its type, int64: add #types=a:double`},
+		{"t.jsonl", late(`{"a":"1"}`), `error: line 30001: column "a"`},
+		{"t.jsonl", late(`{"s":5}`), `error: line 30001: column "s" has the value "5", unlike those that its type goes by: add #types=s:json`},
+		{"t.jsonl", late(`{"s":{"y":5}}`), `error: line 30001: the key "s.y" is in none of the rows that the columns go by: add #types=s.y:json`},
+		{"t.jsonl", `{"a":1,"a":2}`, "error: line 1: the key \"a\" comes twice"},
+		{"t.jsonl", "{\"a\":1}\n{\"a\":", "error: line 2: the JSON is cut short"},
+		{"t.jsonl", `{"a":1,}`, "error: line 1: the JSON is not valid"},
+		{"t.jsonl", `{"a":01}`, "error: line 1: the JSON is not valid"},
+		{"t.jsonl", `{"a":"\q"}`, "error: line 1: the JSON is not valid"},
+		{"t.jsonl", `{"a":1} {"a":2}`, "error: line 1: each line must be one JSON object"},
+		{"t.json", `[{"a":1}]`, "error: line 1: each line must be one JSON object"},
+		{"t.jsonl", `{"a":` + strings.Repeat("[", 1<<20), "error: line 1: the JSON is nested more than 64 deep"},
+		{"t.jsonl", "{}", "error: has no keys"},
+	})
+}
