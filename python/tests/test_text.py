@@ -78,9 +78,13 @@ def draw_vcf(name: str, draw: random.Random, samples: list[str], records: int) -
     lines += [
         f'##{of}=<ID=K{i},Number={n},Type={t},Description="">' for of in ("INFO", "FORMAT") for i, (t, n) in enumerate(KEYS)
     ]
-    lines.append("\t".join("#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT".split() + samples))
+    lines.append("\t".join(["#CHROM", "POS", "ID", "REF", "ALT", "QUAL", "FILTER", "INFO", "FORMAT"] + samples))
     for pos in range(1, records + 1):
-        alts, info, keys = draw.randint(1, 2), draw.sample(range(6), draw.randint(0, 6)), draw.sample(range(6), draw.randint(0, 4))
+        alts, info, keys = (
+            draw.randint(1, 2),
+            draw.sample(range(6), draw.randint(0, 6)),
+            draw.sample(range(6), draw.randint(0, 4)),
+        )
         cells = [draw.choice("1X"), str(pos), draw.choice([".", f"rs{pos}"]), "A", ",".join(["C", "<DEL>"][:alts])]
         cells += [value("Float", "1", 1), draw.choice([".", "PASS", "q;s"])]
         cells += [";".join([f"K{i}={value(*KEYS[i], alts)}" for i in info] + ["DB"] * (pos % 2)) or "."]

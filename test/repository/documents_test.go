@@ -42,7 +42,7 @@ func anchors(document []byte) map[string]bool {
 }
 
 func TestThePromisesAreAllThereAndNameTestsThatExist(t *testing.T) {
-	const promised, name = 146, `(?:Test|Fuzz|test_)\w+`
+	const promised, name = 148, `(?:Test|Fuzz|test_)\w+`
 	tests, declaration := map[string]bool{}, regexp.MustCompile(`(?m)^(?:func|def) (`+name+`)\(`)
 	err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
