@@ -2,7 +2,6 @@ package columnar
 
 import (
 	"math"
-	"slices"
 
 	"lockstep/internal/data/columnar/mem"
 )
@@ -72,7 +71,7 @@ func (c *Column) GatherValues(src *Column, slots []int32) {
 	dst := mem.Extend(&c.Data, width*len(slots))
 	switch width {
 	case 0:
-		c.gatherVariable(src, slots)
+		c.Data = mem.GatherStrings(c.Data, mem.Extend(&c.Offsets, len(slots)), src.Data, src.Offsets, slots)
 	case 1:
 		gatherFixed(dst, src.Data, slots)
 	case 4:
@@ -89,30 +88,12 @@ func (c *Column) GatherValues(src *Column, slots []int32) {
 }
 
 func gatherFixed[T any](dst, src []T, slots []int32) {
-	dst = dst[:len(slots)]
-	for i, slot := range slots {
-		dst[i] = src[slot]
+	dst, i := dst[:len(slots)], 0
+	for ; i < len(slots)-3; i += 4 {
+		to, from := dst[i:i+4:i+4], slots[i:i+4:i+4]
+		to[0], to[1], to[2], to[3] = src[from[0]], src[from[1]], src[from[2]], src[from[3]]
 	}
-}
-
-// gatherVariable finds all the values of a stretch before it copies any, so
-// that the processor waits for many cache misses at once.
-func (c *Column) gatherVariable(src *Column, slots []int32) {
-	var starts [256]int
-	from := src.Data[:cap(src.Data)]
-	for stretch := range slices.Chunk(slots, len(starts)) {
-		at := len(c.Data)
-		ends, end, offsets := mem.Extend(&c.Offsets, len(stretch)), at, src.Offsets
-		for i, slot := range stretch {
-			starts[i] = offsets[slot]
-			end += offsets[slot+1] - starts[i]
-			ends[i] = end
-		}
-		c.Data = mem.Grow(c.Data, end-at+mem.ShortValue)[:end]
-		to := c.Data[:cap(c.Data)]
-		for i, end := range ends {
-			mem.CopyValue(to[at:], from[starts[i]:], end-at)
-			at = end
-		}
+	for ; i < len(slots); i++ {
+		dst[i] = src[slots[i]]
 	}
 }

@@ -111,29 +111,13 @@ func (v *plainBooleans) read(dst *columnar.Column, n int) error {
 type plainStrings struct{ data []byte }
 
 func (v *plainStrings) read(dst *columnar.Column, n int) error {
-	data := v.data
-	if 4*n > len(data) {
+	ok := 4*n <= len(v.data)
+	if ok {
+		dst.Data, v.data, ok = mem.AppendUnprefixed(dst.Data, mem.Extend(&dst.Offsets, n), v.data)
+	}
+	if !ok {
 		return errShortPage
 	}
-	at, to, ends := len(dst.Data), dst.Data[:cap(dst.Data)], mem.Extend(&dst.Offsets, n)
-	for i := range ends {
-		if len(data) < 4 {
-			return errShortPage
-		}
-		length := int(binary.LittleEndian.Uint32(data))
-		data = data[4:]
-		if length > len(data) {
-			return errShortPage
-		}
-		if at+length+mem.ShortValue > len(to) {
-			to = mem.Grow(to[:at], length+mem.ShortValue)
-			to = to[:cap(to)]
-		}
-		mem.CopyValue(to[at:], data, length)
-		at, data = at+length, data[length:]
-		ends[i] = at
-	}
-	v.data, dst.Data = data, to[:at]
 	return nil
 }
 

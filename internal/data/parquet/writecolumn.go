@@ -227,15 +227,7 @@ func appendPlain(dst []byte, values *columnar.Column) []byte {
 	if values.Leaf.Width > 0 {
 		return append(dst, values.Data...)
 	}
-	n := values.Slots()
-	dst = mem.Grow(dst, len(values.SlotData(0, n))+4*n+mem.ShortValue)
-	to, at, from, start := dst[:cap(dst)], len(dst), values.Data[:cap(values.Data)], values.Offsets[0]
-	for _, end := range values.Offsets[1:] {
-		binary.LittleEndian.PutUint32(to[at:], uint32(end-start))
-		mem.CopyValue(to[at+4:], from[start:], end-start)
-		at, start = at+4+end-start, end
-	}
-	return dst[:at]
+	return mem.AppendPrefixed(dst, values.Data, values.Offsets)
 }
 
 // dropDictionary makes the rest of the chunk plain, and the open page too unless it is better as it is.

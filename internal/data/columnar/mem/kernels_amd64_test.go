@@ -2,6 +2,7 @@ package mem
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -87,6 +88,43 @@ func TestOnlyStringsThatAreStrictlyBetweenAreLeftOut(t *testing.T) {
 		dst := View[int32](place(make([]byte, 4*len(offsets)-4)))
 		if got := NotBetween(dst, place(data), View[int](place(Bytes(offsets))), low, high); !slices.Equal(got, want) {
 			t.Fatalf("of %q at %v, %v are not between %q and %q, but it says %v", data, offsets, want, low, high, got)
+		}
+	})
+}
+
+func TestStringsAreGatheredPrefixedAndUnprefixed(t *testing.T) {
+	eachWay(t, func(r *rand.Rand, place func([]byte) []byte) {
+		data, offsets, longest := []byte{9}, []int{1}, 1<<r.IntN(9)
+		for range 1 + r.IntN(30) {
+			for range r.IntN(longest) {
+				data = append(data, byte(r.Uint32()))
+			}
+			offsets = append(offsets, len(data))
+		}
+		slots, want, wantEnds, plain := make([]int32, r.IntN(40)), []byte{7}, []int{1}, []byte{7}
+		for i := range slots {
+			slots[i] = r.Int32N(int32(len(offsets) - 1))
+			v := data[offsets[slots[i]]:offsets[slots[i]+1]]
+			want, wantEnds, plain = append(want, v...), append(wantEnds, len(want)+len(v)), append(binary.LittleEndian.AppendUint32(plain, uint32(len(v))), v...)
+		}
+		room := func() []byte { return append(place(make([]byte, r.IntN(2*len(plain)+100)))[:0], 7) }
+		ends := View[int](place(make([]byte, 8*len(slots))))
+		if got := GatherStrings(room(), ends, place(data), View[int](place(Bytes(offsets))), View[int32](place(Bytes(slots)))); !bytes.Equal(got, want) || !slices.Equal(ends, wantEnds[1:]) {
+			t.Fatalf("%v of %v are gathered wrongly", slots, offsets)
+		}
+		if got := AppendPrefixed(room(), place(want), View[int](place(Bytes(wantEnds)))); !bytes.Equal(got, plain) {
+			t.Fatalf("the strings at %v are prefixed wrongly", wantEnds)
+		}
+		clear(ends)
+		after := bytes.Repeat([]byte{0xff}, r.IntN(100))
+		got, rest, ok := AppendUnprefixed(room(), ends, place(slices.Concat(plain[1:], after)))
+		if !ok || !bytes.Equal(got, want) || !slices.Equal(ends, wantEnds[1:]) || len(rest) != len(after) {
+			t.Fatalf("the strings at %v are unprefixed wrongly", wantEnds)
+		}
+		_, _, takesMore := AppendUnprefixed(room(), make([]int, len(ends)+1), place(slices.Concat(plain[1:], after)))
+		_, _, takesCut := AppendUnprefixed(room(), ends, place(plain[1:1+r.IntN(max(len(plain)-1, 1))]))
+		if takesMore || takesCut && len(ends) > 0 {
+			t.Fatal("a string is taken that is not all there")
 		}
 	})
 }
