@@ -85,6 +85,11 @@ Counting only two thirds of the cores suited the library's encoder. [Ours](zstd-
 `auto` now takes Zstandard on both, as it did on the flat link and with the burst. The workers' CPU time was no higher with it. The model gives a worker twice its part of Lambda's CPU, and we did not repeat the slice at 2 GiB.
 Prose costs Zstandard more, so a small worker may lose time on it.
 
+### It no longer costs more
+
+After [the pages became cheaper](cheap-pages.md), `nightly` takes 11.7 user seconds with Zstandard and 12.6 with Snappy, whose encoder still searches. The rule had charged it 1.5 ns for each byte, and so chose Snappy with the burst: 368 MB for 305.
+Now only an output with prose is charged. With that the model would choose Zstandard everywhere, since fewer bytes are also less CPU. But readers pay for it, so it must also spare the links 2% of the job's time.
+
 ## Not built: the other bytes of the uplink
 
 Keys travel as 8 bytes of hash. Sorted and delta-coded, n of them would each save about log2(n) - 2 bits, which we calculate at 3 MB of a worker's 515 on 16 ranks, and 2 on 1,000, for a sort.

@@ -2,27 +2,31 @@ package plan
 
 import (
 	"math"
+	"slices"
 
 	"lockstep"
 	"lockstep/internal/data/parquet"
 )
 
-// Of each byte that Snappy would write, Zstandard writes zstdShare, and takes a core zstdSeconds longer. Prose takes
-// several times that, since it must be searched, but then more is saved. See journal/zstd-from-known-matches.md.
-const zstdShare, zstdSeconds = 0.82, 1.5e-9
+// Of each byte that Snappy would write, Zstandard writes zstdShare. It takes no more CPU, except that
+// prose must be searched, for searchSeconds more. See journal/output-codec.md.
+const zstdShare, searchSeconds = 0.82, 1.5e-9
 
 // Written returns the bytes of an output that has so many with Snappy, and the CPU seconds that the codec takes beyond Snappy's.
 // What an uncompressed output would have is not known, so it counts as Snappy's.
-func Written(c parquet.Codec, withSnappy float64) (bytes, moreSeconds float64) {
-	if c == parquet.Zstd {
-		return zstdShare * withSnappy, zstdSeconds * withSnappy
+func Written(c parquet.Codec, withSnappy float64, hasProse bool) (bytes, moreSeconds float64) {
+	switch {
+	case c != parquet.Zstd:
+		return withSnappy, 0
+	case hasProse:
+		return zstdShare * withSnappy, searchSeconds * withSnappy
 	}
-	return withSnappy, 0
+	return zstdShare * withSnappy, 0
 }
 
-// Zstandard's files cost readers more, so it must take under zstdWorth of Snappy's time. Compressing can use all of a worker's
+// Zstandard's files cost readers more, so it must spare the links zstdWorth of the job's time. Compressing can use all of a worker's
 // own cores, up to mostCores. Of a machine's cores the workers get only machineShare, since a store may run there too.
-const zstdWorth, mostCores, machineShare = 0.98, 6, 0.67
+const zstdWorth, mostCores, machineShare = 0.02, 6, 0.67
 
 // ChooseCodec returns the codec with which a job's workers should finish sooner, and the reason.
 // work returns what the busiest of them does with a codec.
@@ -34,8 +38,23 @@ func ChooseCodec(job lockstep.Saved, work func(parquet.Codec) []lockstep.Phase) 
 		job.BusyCores = min(cores, mostCores)
 	}
 	job.SharedCores = int(math.Ceil(machineShare * float64(job.SharedCores)))
-	if job.Takes(work(parquet.Zstd)...).Seconds() < zstdWorth*job.Takes(work(parquet.Snappy)...).Seconds() {
-		return parquet.Zstd, "the workers would wait for their links, and have the CPU to write fewer bytes"
+	snappy, zstd := work(parquet.Snappy), work(parquet.Zstd)
+	switch usual := job.Takes(snappy...).Seconds(); {
+	case linkSeconds(job, snappy)-linkSeconds(job, zstd) <= zstdWorth*usual:
+		return parquet.Snappy, "the workers' links are not the limit"
+	case job.Takes(zstd...).Seconds() > usual:
+		return parquet.Snappy, "zstd's smaller output would not make up for its CPU time"
 	}
-	return parquet.Snappy, "zstd's smaller output would not make up for its CPU time"
+	return parquet.Zstd, "the workers would wait for their links, and have the CPU to write fewer bytes"
+}
+
+// linkSeconds returns how long some phases would wait for the link, if nothing had to be computed.
+func linkSeconds(job lockstep.Saved, phases []lockstep.Phase) float64 {
+	phases = slices.Clone(phases)
+	for i := range phases {
+		phases[i].CPU = 0
+	}
+	capped := job.Takes(phases...)
+	job.LinkRate = 0
+	return (capped - job.Takes(phases...)).Seconds()
 }

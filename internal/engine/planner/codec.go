@@ -4,6 +4,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 )
 
 // choose settles the plan, and then the codec unless the arguments name one. That is chosen only
@@ -32,5 +33,6 @@ func (p *step) written(w work) (bytes, compressing float64) {
 	if p.writesOutput() {
 		codec = parquet.Codec(p.job.Output.Codec)
 	}
-	return plan.Written(codec, p.outputRows(w)*p.outputRowBytes(w.plan))
+	hasProse := len(p.tables[skew.Probe].Prose)+len(p.tables[skew.Build].Prose) > 0
+	return plan.Written(codec, p.outputRows(w)*p.outputRowBytes(w.plan), hasProse)
 }

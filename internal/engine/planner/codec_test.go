@@ -26,26 +26,29 @@ func TestZstandardIsChosenOnlyWhereTheLinkIsTheLimit(t *testing.T) {
 	const mbit = 1e6 / 8
 	lambda := func(memory int64) lockstep.Limits { return lockstep.Lambda{}.Limits(lockstep.Job{Memory: memory}) }
 	for name, c := range map[string]struct {
-		ranks int
-		on    lockstep.Limits
-		want  string
+		ranks           int
+		on              lockstep.Limits
+		want, withProse string
 	}{
-		"a flat link":                 {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit}, "zstd"},
-		"a burst for most of it":      {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, LinkBurst: 300 * plan.MiB, SharedCores: 32}, "snappy"},
-		"half a burst and many cores": {4, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, LinkBurst: 150 * plan.MiB, Cores: 4.63}, "zstd"},
-		"few cores":                   {16, lockstep.Limits{Memory: 2 * plan.GiB, LinkRate: 625 * mbit, Cores: 1.16}, "zstd"},
-		"too few cores":               {16, lockstep.Limits{Memory: 1 * plan.GiB, LinkRate: 625 * mbit, Cores: 0.58}, "snappy"},
-		"few cores on a slow link":    {16, lockstep.Limits{Memory: 2 * plan.GiB, LinkRate: 120 * mbit, Cores: 1.16}, "zstd"},
-		"a machine's few cores":       {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, SharedCores: 8}, "snappy"},
-		"a fast link":                 {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 2400 * mbit}, "snappy"},
-		"a link that is not known":    {16, lockstep.Limits{Memory: 8 * plan.GiB}, "snappy"},
-		"an output that crosses none": {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 120 * mbit, Directory: true}, "snappy"},
-		"Lambda's grid":               {1000, lambda(8 * plan.GiB), "zstd"},
-		"Lambda's small functions":    {1000, lambda(2 * plan.GiB), "snappy"},
+		"a flat link":                 {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit}, "zstd", "zstd"},
+		"a burst for most of it":      {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, LinkBurst: 300 * plan.MiB, SharedCores: 32}, "zstd", "snappy"},
+		"half a burst and many cores": {4, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, LinkBurst: 150 * plan.MiB, Cores: 4.63}, "zstd", "zstd"},
+		"few cores":                   {16, lockstep.Limits{Memory: 2 * plan.GiB, LinkRate: 625 * mbit, Cores: 1.16}, "zstd", "zstd"},
+		"too few cores":               {16, lockstep.Limits{Memory: 1 * plan.GiB, LinkRate: 625 * mbit, Cores: 0.58}, "zstd", "snappy"},
+		"few cores on a slow link":    {16, lockstep.Limits{Memory: 2 * plan.GiB, LinkRate: 120 * mbit, Cores: 1.16}, "zstd", "zstd"},
+		"a machine's few cores":       {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, SharedCores: 8}, "zstd", "snappy"},
+		"a fast link":                 {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 2400 * mbit}, "snappy", "snappy"},
+		"a link that is not known":    {16, lockstep.Limits{Memory: 8 * plan.GiB}, "snappy", "snappy"},
+		"an output that crosses none": {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 120 * mbit, Directory: true}, "snappy", "snappy"},
+		"Lambda's grid":               {1000, lambda(8 * plan.GiB), "zstd", "zstd"},
+		"Lambda's small functions":    {1000, lambda(2 * plan.GiB), "zstd", "snappy"},
 	} {
-		p := mainJob(t, c.ranks, c.on)
-		if p.choose(); p.job.Output.Codec != c.want {
-			t.Errorf("with %s it is %s: %s", name, p.job.Output.Codec, p.job.Output.CodecReason)
+		for prose, want := range []string{c.want, c.withProse} {
+			p := mainJob(t, c.ranks, c.on)
+			p.tables[skew.Probe].Prose = make([]int, prose)
+			if p.choose(); p.job.Output.Codec != want {
+				t.Errorf("with %s and %d columns of prose it is %s: %s", name, prose, p.job.Output.Codec, p.job.Output.CodecReason)
+			}
 		}
 	}
 }

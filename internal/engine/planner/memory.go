@@ -174,7 +174,7 @@ func (p *step) hasRoomFor(w work) bool {
 func (p *step) matchers(w work) int {
 	// A matcher needs least bytes of rows to be worth starting, and does coreRate bytes a
 	// second on a slow core. A fast core does twice that.
-	const least, coreRate = 128 * plan.MiB, 150e6
+	const least, coreRate = 256 * plan.MiB, 350e6
 	s := p.saved
 	decoded := w.rows[skew.Probe]*p.Sides[skew.Probe].RowBytes + p.outputRows(w)*(p.Sides[skew.Build].RowBytes+p.Sides[skew.Probe].RowBytes)
 	n := 1 + decoded/least
