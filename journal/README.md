@@ -96,6 +96,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.
 - [spilling-reviewed](spilling-reviewed.md): spilling was exact under faults, but killed the smallest workers; and what it costs.
 - [smaller-before-again](smaller-before-again.md): work that outlasts a worker, or kills it, is planned smaller before it is tried again.
+- [parts-that-fit-a-life](parts-that-fit-a-life.md): a join whose partitions take most of a life to load is spilled into smaller parts.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [spools](spools.md): a rank keeps all parts of a spool in one object, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
@@ -208,6 +209,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [test-time](test-time.md): why tests stalled under the race detector, and how all of CI shares one budget of cores.
 - [full-size-again](full-size-again.md): what the second version met on 64 machines, and what is left between it and a minute.
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
+- [the-store-as-a-route](the-store-as-a-route.md): frames take the store when forwarders and relays are too weak, beneath the exchange and without a flag.
 - [exchange-through-the-store](exchange-through-the-store.md): the rival, made fair, ties on 16 workers.
 - [query-against-rivals](query-against-rivals.md): the query that is timed against Spark and Daft, its size, and how its answers are checked.
 - [distributed-rivals](distributed-rivals.md): how Spark and Daft are tuned and timed; Daft builds on whichever table is named first.
