@@ -169,7 +169,7 @@ func (a *answerer) rowBytes() (mean int, alike bool) {
 		return stepBytes, true
 	}
 	mean = a.table.Rows.Size()/max(a.table.Rows.Rows(), 1) + stepBytes
-	return mean, a.table.Widest-a.table.Rows.Growth() <= 4*mean
+	return mean, a.table.AreAlike()
 }
 
 // most returns how many rows a page may have.

@@ -181,7 +181,8 @@ func (j *joiner) fit(b *columnar.Batch, p index.Pairs) int {
 		n := min(p.Len(), j.chunkRows)
 		own, room := b.SizeOf(p.Places[:n])+n*j.want.Added, j.batchBytes
 		size := own + n*j.partners.Widest
-		if size+size/8 > room && size > own { // Only then is it worth a cache miss for each partner.
+		// Measuring costs a cache miss for each partner. It is worth that if they may not fit, or if a few wide ones would keep all chunks short.
+		if size > own && (size+size/8 > room || size*plan.ChunkRows > n*room && !j.partners.AreAlike()) {
 			size = own + j.partners.Rows.SizeOf(p.Rows[:n])
 		}
 		j.chunkRows = min(max(n*room/max(size+size/8, 1), 1), 2*j.chunkRows, plan.ChunkRows)

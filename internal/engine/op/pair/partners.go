@@ -27,6 +27,11 @@ type Partners struct {
 
 func (p *Partners) paddingRow() int32 { return p.Groups.Rows(p.Padding)[0] }
 
+// AreAlike reports whether no row is far larger than the mean.
+func (p *Partners) AreAlike() bool {
+	return (p.Widest-p.Rows.Growth())*p.Rows.Rows() <= 4*p.Rows.Size()
+}
+
 // Append adds some rows.
 func (p *Partners) Append(b *columnar.Batch) error { return p.add(b, p.Rows.Append) }
 
