@@ -277,7 +277,7 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 	case machine.Send:
 		if s, ok := d.conns[a.To]; ok {
 			select {
-			case s.outbox <- a.Message:
+			case s.outbox <- &a.Message:
 			default:
 				s.reset()
 			}

@@ -41,7 +41,7 @@ const (
 // workerConn is one authenticated connection from a worker.
 type workerConn struct {
 	net.Conn // beneath TLS: a *net.TCPConn or a *tunnel.Stream
-	outbox   chan control.Down
+	outbox   chan *control.Down
 }
 
 // Silence is socket.Silence, from the kernel that the worker is connected to.
@@ -143,7 +143,7 @@ func (s *server) handle(ctx context.Context, id machine.Conn, raw *listener.Conn
 		s.driver.readers.serve(ctx, conn, s.epoch)
 		return
 	}
-	d, outbox := s.driver, make(chan control.Down, outboxSize)
+	d, outbox := s.driver, make(chan *control.Down, outboxSize)
 	d.post(ctx, func() {
 		d.conns[id] = workerConn{raw.Conn, outbox}
 		d.machine.Hello(id, hello, caller)
@@ -238,7 +238,7 @@ func (s *server) sign(down *control.Down, subject *certificateSubject) (err erro
 }
 
 // write sends a connection's messages until the driver closes its outbox.
-func (s *server) write(ctx context.Context, conn *tls.Conn, subject *certificateSubject, outbox <-chan control.Down) {
+func (s *server) write(ctx context.Context, conn *tls.Conn, subject *certificateSubject, outbox <-chan *control.Down) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -248,7 +248,7 @@ func (s *server) write(ctx context.Context, conn *tls.Conn, subject *certificate
 				_ = conn.CloseWrite()
 				return
 			}
-			err := s.sign(&down, subject)
+			err := s.sign(down, subject)
 			if err == nil {
 				err = control.Write(conn, down)
 			}

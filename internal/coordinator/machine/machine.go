@@ -118,6 +118,8 @@ type Machine struct {
 	// changes and revocations have yet to be sent to the workers.
 	changes     []wire.Peer
 	revocations []control.Revocation
+	// hasRevoked says that this coordinator has barred some worker.
+	hasRevoked bool
 	// arrivedAt is when a rank last got its first holder.
 	arrivedAt time.Duration
 	// arrivals is how many ranks have had one.

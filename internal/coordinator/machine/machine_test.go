@@ -18,7 +18,7 @@ import (
 // harness is a machine whose first round is open. Rank r's worker is on Conn r+1.
 type harness struct {
 	*Machine
-	t *testing.T
+	t testing.TB
 }
 
 func newHarness(t *testing.T, ranks int) harness {
@@ -32,7 +32,7 @@ func newHarness(t *testing.T, ranks int) harness {
 }
 
 // newEmptyHarness returns a machine that has launched its workers, of which none has come.
-func newEmptyHarness(t *testing.T, ranks int) harness {
+func newEmptyHarness(t testing.TB, ranks int) harness {
 	t.Helper()
 	s := launchHarness(t, ranks, 0)
 	s.Actions = nil
@@ -40,7 +40,7 @@ func newEmptyHarness(t *testing.T, ranks int) harness {
 }
 
 // launchHarness returns a new machine, with the actions that it began with.
-func launchHarness(t *testing.T, ranks, spares int) harness {
+func launchHarness(t testing.TB, ranks, spares int) harness {
 	t.Helper()
 	log := &joblog.History{}
 	if err := log.Apply(joblog.Entry{Number: 1, Takeover: &joblog.Takeover{Spec: joblog.Spec{Ranks: ranks}}, Next: &joblog.Plan{}}); err != nil {

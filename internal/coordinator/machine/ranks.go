@@ -294,7 +294,7 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 	m.detector.Heard(r)
 	m.send(r, control.Down{Welcome: &control.Welcome{
 		Ticket: control.Ticket{Job: m.log.Job, Peer: wire.Peer{Rank: r, Incarnation: s.incarnation}}, Settings: new(m.config.Settings),
-	}, Revocations: m.carriedBy(r, m.unsavedRevocations())})
+	}, Revocations: m.unsavedRevocationsFor(r)})
 	switch {
 	case s.leaving:
 		m.send(r, control.Down{Dismiss: handingOver})
@@ -304,6 +304,8 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 		if m.isFirst() {
 			m.open()
 		}
+	case m.phase == running && m.isFirst() && !m.gathered && !m.hasRevoked: // A roster would fence nobody.
+		m.send(r, control.Down{Missing: m.missingNews(&s.holder), Start: m.start(r)})
 	case m.phase == running:
 		m.send(r, control.Down{Roster: m.roster(), Missing: m.missingNews(&s.holder), Start: m.start(r)})
 		m.repeatOrder(r)
@@ -314,7 +316,7 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 
 // begin opens the round for the ranks that have been gathered.
 func (m *Machine) begin() {
-	if m.config.Takeover && len(m.unsavedRevocations()) > 0 {
+	if m.config.Takeover && len(m.unsavedRevocations(0, 1)) > 0 {
 		// There may have been no coordinator to redo the round when that worker was lost.
 		m.attempt.loss.reason = "a rank lost its worker around a takeover"
 	}

@@ -18,7 +18,7 @@ func (m *Machine) revoke(r wire.Rank, floor wire.Incarnation) {
 	s := &m.ranks[r]
 	s.floor = max(s.floor, floor)
 	if floor > s.revoked {
-		s.revoked = floor
+		s.revoked, m.hasRevoked = floor, true
 		m.revocations = append(m.revocations, m.revocation(r))
 	}
 }
@@ -29,13 +29,17 @@ func (m *Machine) revocation(r wire.Rank) control.Revocation {
 
 // carriedBy returns the revocations of a list that a rank's worker is to keep. Its own rank's is among them.
 func (m *Machine) carriedBy(r wire.Rank, list []control.Revocation) (share []control.Revocation) {
-	groups := wire.Rank((len(m.ranks) + mostCarried - 1) / mostCarried)
+	groups := m.carrierGroups()
 	for _, v := range list {
 		if v.Rank%groups == r%groups {
 			share = append(share, v)
 		}
 	}
 	return share
+}
+
+func (m *Machine) carrierGroups() wire.Rank {
+	return wire.Rank((len(m.ranks) + mostCarried - 1) / mostCarried)
 }
 
 // announceRevocations sends the new revocations to the workers that are to keep them.
@@ -51,15 +55,19 @@ func (m *Machine) announceRevocations() {
 	m.revocations = nil
 }
 
-// unsavedRevocations returns the revocations that cannot be inferred from the last save.
-func (m *Machine) unsavedRevocations() []control.Revocation {
-	var list []control.Revocation
-	for r := range m.ranks {
-		if m.ranks[r].revoked > m.log.SavedFloor(wire.Rank(r)) {
-			list = append(list, m.revocation(wire.Rank(r)))
+// unsavedRevocations returns the revocations that cannot be inferred from the last save, for every nth rank from the first.
+func (m *Machine) unsavedRevocations(first, nth wire.Rank) (list []control.Revocation) {
+	for r := first; m.isRank(r); r += nth {
+		if m.ranks[r].revoked > m.log.SavedFloor(r) {
+			list = append(list, m.revocation(r))
 		}
 	}
 	return list
+}
+
+// unsavedRevocationsFor returns those of them that a rank's worker is to keep.
+func (m *Machine) unsavedRevocationsFor(r wire.Rank) []control.Revocation {
+	return m.unsavedRevocations(r%m.carrierGroups(), m.carrierGroups())
 }
 
 // inheritRevocations learns whom earlier coordinators replaced.

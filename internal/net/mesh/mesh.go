@@ -108,6 +108,9 @@ func Start(ctx context.Context, config Config) (*Mesh, error) {
 		return nil, err
 	}
 	m := &Mesh{client: client, inbox: loop.inbox, status: loop.node.status, prober: loop.node.prober, forwarder: loop.node.forwarder, done: make(chan struct{})}
+	if !config.Shortcuts {
+		client.Columns = loop.node.roster.Columns
+	}
 	client.Port = loop.node.port.current.number
 	client.Tell = func(news rendezvous.News) { m.inbox.post(func(in *mail) { in.news = append(in.news, news) }) }
 

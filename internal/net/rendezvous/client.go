@@ -53,8 +53,10 @@ type News struct {
 type Client struct {
 	Credential *identity.Credential
 	Servers    []string
-	Port       uint16     // the one that the worker punches from, until Move
-	Tell       func(News) // from any goroutine; must not block
+	Port       uint16 // the one that the worker punches from, until Move
+	// Columns, if not zero, makes the entries brief that are outside the worker's row and column, on a grid of so many.
+	Columns wire.Rank
+	Tell    func(News) // from any goroutine; must not block
 
 	messages atomic.Int64
 	version  atomic.Uint32
@@ -302,6 +304,7 @@ func (c *connector) register(ctx context.Context, conn net.Conn, hello greeting)
 		Private: private,
 		Mapping: punch.Classify(private, hello.Seen, again.Seen),
 		Running: running,
+		Columns: c.Columns,
 	}})
 }
 
@@ -315,7 +318,7 @@ func (c *Client) read(conn net.Conn, news *News) (err error) {
 		c.heardAt.Store(new(time.Now()))
 	}
 	c.messages.Add(1)
-	news.Entries, err = u.Entries.parse(ranks)
+	news.Entries, err = u.roster(ranks)
 	if err == nil {
 		news.Callers, err = u.Callers.parse(ranks)
 	}

@@ -28,7 +28,7 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
-// Entry is one rank's record in the roster.
+// Entry is one rank's record in the roster. A brief one has only the Peer and the mapping of its NAT.
 type Entry struct {
 	Peer    wire.Peer
 	Version uint32 // rises each time that the incarnation registers
@@ -60,13 +60,15 @@ type registration struct {
 	Private netip.AddrPort `json:"private"`
 	Mapping punch.Mapping  `json:"mapping"`
 	Running bool           `json:"running,omitempty"` // the worker has seen every rank before
+	// Columns, if not zero, are those of a grid on which the worker links only to its row and its column.
+	Columns wire.Rank `json:"columns,omitempty"`
 }
 
 func (r *registration) check() error {
 	switch {
 	case r == nil:
 		return errors.New("the first request is not a registration")
-	case !r.Private.Addr().Is4() || r.Mapping > punch.Symmetric:
+	case !r.Private.Addr().Is4() || r.Mapping > punch.Symmetric || r.Columns < 0:
 		return errors.New("the registration's address is not valid")
 	}
 	return nil
@@ -74,10 +76,20 @@ func (r *registration) check() error {
 
 type update struct {
 	Entries entries `json:"entries,omitempty"`
+	Briefs  briefs  `json:"briefs,omitempty"`
 	Callers entries `json:"callers,omitempty"`
 }
 
-func (u update) isEmpty() bool { return len(u.Entries)+len(u.Callers) == 0 }
+func (u update) isEmpty() bool { return len(u.Entries)+len(u.Briefs)+len(u.Callers) == 0 }
+
+// roster returns the entries, whole and brief.
+func (u update) roster(ranks int) ([]Entry, error) {
+	list, err := u.Entries.parse(ranks)
+	if err != nil {
+		return nil, err
+	}
+	return u.Briefs.appendTo(list, ranks)
+}
 
 const (
 	// heartbeatInterval is under a second, so that it keeps a mapping which the kernel's keep-alives cannot.

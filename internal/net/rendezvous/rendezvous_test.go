@@ -270,6 +270,7 @@ func FuzzMessages(f *testing.F) {
 		)
 		wire.ReadMessage(bytes.NewReader(data), maxGreeting, new(greeting))
 		wire.ReadMessage(bytes.NewReader(data), maxUpdate, &u)
+		_, _ = briefs(data).appendTo(nil, 2)
 		for _, b := range []entries{data, u.Entries, u.Callers} {
 			list, _ := b.parse(2)
 			for _, e := range list {
@@ -315,6 +316,36 @@ func TestWorkersChooseTheSameRelayOfANameWithSeveralAddresses(t *testing.T) {
 			if got := chooseRelay(netip.MustParseAddrPort(servers), found); got.String() != want {
 				t.Errorf("of %v it chose %v, not %s", found, got, want)
 			}
+		}
+	}
+}
+
+func TestAWorkerOnAGridGetsOnlyItsNeighboursAddresses(t *testing.T) {
+	const ranks, columns, self = 4000, 64, 70
+	r, watcher := newRoster(ranks), (*member)(nil)
+	address := netip.MustParseAddrPort("192.0.2.1:5")
+	for rank := range wire.Rank(ranks) {
+		m := &member{wake: make(chan struct{}, 1), columns: columns, entry: Entry{
+			Peer: wire.Peer{Rank: rank, Incarnation: wire.NewIncarnation(1+wire.Epoch(rank%100/99), uint32(rank)+1)}, Version: 1,
+			Address: punch.Address{Public: address, Private: address, NAT: punch.NAT{Mapping: punch.Mapping(rank % 4)}},
+		}}
+		if r.join(m, false); rank == self {
+			watcher = m
+		}
+	}
+	u := r.news(watcher)
+	if size := len(it.Must(wire.EncodeMessage(u))); size > 5*ranks {
+		t.Errorf("the roster takes %d bytes", size)
+	}
+	got := it.Must(u.roster(ranks))
+	slices.SortFunc(got, func(a, b Entry) int { return int(a.Peer.Rank - b.Peer.Rank) })
+	for rank := range ranks {
+		want := r.slots[rank].entry
+		if rank/columns != self/columns && rank%columns != self%columns {
+			want = Entry{Peer: want.Peer, Address: punch.Address{NAT: want.Address.NAT}}
+		}
+		if len(got) != ranks || got[rank] != want {
+			t.Fatalf("of %d entries, that of rank %d is not %+v", len(got), rank, want)
 		}
 	}
 }

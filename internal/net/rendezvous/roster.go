@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/net/route"
 	"lockstep/internal/proto/wire"
 )
 
@@ -42,9 +43,10 @@ type slot struct {
 
 // member is one registered connection.
 type member struct {
-	entry  Entry
-	wake   chan struct{}
-	hangUp func()
+	entry   Entry
+	columns wire.Rank // as in its registration
+	wake    chan struct{}
+	hangUp  func()
 
 	// Guarded by the roster's lock.
 	told    uint64
@@ -53,6 +55,10 @@ type member struct {
 
 func newRoster(ranks int) *roster {
 	return &roster{slots: make([]slot, ranks), empty: ranks, gap: firstGap, last: time.Now()}
+}
+
+func (m *member) linksTo(r wire.Rank) bool {
+	return m.columns == 0 || route.Topology{Columns: m.columns}.Shared(m.entry.Peer.Rank, r) != route.Apart
 }
 
 func (m *member) notify() {
@@ -151,11 +157,14 @@ func (r *roster) news(m *member) update {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var u update
+	var lastBrief wire.Peer
 	for i := range r.slots {
 		switch s := &r.slots[i]; {
 		case s.change <= m.told || s.change > r.published:
 		case s.member == nil:
 			s.hidden = true
+		case !m.linksTo(wire.Rank(i)):
+			u.Briefs, lastBrief = u.Briefs.add(s.entry, lastBrief), s.entry.Peer
 		default:
 			u.Entries = u.Entries.add(s.entry)
 		}

@@ -163,7 +163,7 @@ func (s *Server) serveWorker(ctx context.Context, conn *tls.Conn, name identity.
 	roster := s.open(key)
 	defer s.release(key)
 	entry := Entry{name.Peer, r.Version, address, identity.FingerprintOf(conn.ConnectionState())}
-	m := &member{entry: entry, wake: make(chan struct{}, 1), hangUp: hangUp}
+	m := &member{entry: entry, columns: r.Columns, wake: make(chan struct{}, 1), hangUp: hangUp}
 	holder := roster.join(m, r.Running)
 	defer roster.leave(m)
 	if err := s.send(conn, update{Entries: entries(nil).add(holder)}); err != nil || holder != m.entry {

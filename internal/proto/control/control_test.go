@@ -2,8 +2,11 @@ package control
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -40,5 +43,27 @@ func TestMessagesThatNameEveryRankFitTheirLimitsInTheLargestJob(t *testing.T) {
 	}
 	if err := Write(io.Discard, down); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestRostersAndSetsOfRanksArriveAsTheyWere(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, ranks := range []int{1, 2, 9, 100, wire.MaxRanks} {
+		for _, unusualOneIn := range []int{1, 3, 50, math.MaxInt} {
+			sent := Down{Missing: NewRankSet(ranks)}
+			for r := range ranks {
+				incarnation := wire.NewIncarnation(1, uint32(r)+1)
+				if random.IntN(unusualOneIn) == 0 {
+					incarnation = []wire.Incarnation{0, 0, 1, math.MaxUint64, wire.Incarnation(random.Uint64())}[random.IntN(5)]
+					sent.Missing.Add(wire.Rank(r))
+				}
+				sent.Roster = append(sent.Roster, incarnation)
+			}
+			var line bytes.Buffer
+			var got Down
+			if err := errors.Join(Write(&line, sent), wire.ReadMessage(&line, MaxMessage, &got)); err != nil || !reflect.DeepEqual(got, sent) {
+				t.Errorf("%d ranks, of which one in %d is unusual, arrive changed: %v", ranks, unusualOneIn, err)
+			}
+		}
 	}
 }
