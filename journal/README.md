@@ -18,6 +18,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [without-tcp-info](without-tcp-info.md): the socket's queues stand in for it, so the rules of healing stay the same.
 - [doctor](doctor.md): counts and measurements in place of a table, and how to time a link that has a burst.
 - [other-places](other-places.md): plain processes where namespaces are forbidden, and services that need only POSIX, for a Mac.
+- [four-thousand-ranks](four-thousand-ranks.md): rosters grew as the square of the ranks, and empty outboxes were the coordinator's heap.
 - [no-inbound-port](no-inbound-port.md): the coordinator dials the relays, which report a silent worker; a silent relay convicts nobody.
 - [shared-services](shared-services.md): what one certificate or one address can take from a service, and where versions go.
 
