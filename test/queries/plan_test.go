@@ -94,6 +94,8 @@ func (r *raiser) raise(n *flow.Node) sql.Node {
 			a.Calls = append(a.Calls, sql.Call{Aggregate: c.Rewrite(func(e *expr.Expr) *expr.Expr { return on(columns, e)[0] })})
 		}
 		return &sql.Project{Input: a, Values: out, Out: out}
+	case n.Window != nil:
+		return &sql.Window{Input: in, Window: *n.Window.Rewrite(func(e *expr.Expr) *expr.Expr { return on(columns, e)[0] }), Out: out[len(columns):]}
 	case n.Sort != nil:
 		sort := &sql.Sort{Input: in}
 		for _, k := range n.Sort.Keys {

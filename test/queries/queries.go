@@ -155,6 +155,9 @@ func (g *Generator) selection(depth int, classes []class, outer []value) result 
 	if !grouped && conditions != nil && g.oneIn(4) {
 		tail += " AND " + g.condition(slices.Concat(s.aliases, rows[:1]))
 	}
+	if outer == nil && anyColumns && (!grouped || groupBy != nil && groupBy[0] != "ALL") && g.oneIn(5) {
+		s.add(g.window(from), true)
+	}
 	if depth > 0 && anyColumns && !grouped && g.oneIn(6) {
 		c := pick(g, integer, boolean, g.class())
 		s.add(value{g.subquery(c, f, rows, depth), c, true}, true)

@@ -46,6 +46,14 @@ func sqlOf(node sql.Node) string {
 		}
 		// There may be neither groups nor calls, and SQL needs a column.
 		return "FROM (SELECT " + commas(append(values, "count(*)")) + from(n.Input) + " GROUP BY " + commas(groups) + ") _(" + commas(append(valuesOf(n.Out), "unused")) + ")"
+	case *sql.Shared:
+		return sqlOf(n.Input)
+	case *sql.Window:
+		values := []string{"*"}
+		for _, c := range n.Calls {
+			values = append(values, windowOf(&n.Window, c, n.Input.Columns()))
+		}
+		return as("SELECT " + commas(values) + from(n.Input))
 	case *sql.Unnest:
 		values, lists := []string{"*"}, valuesOf(n.Lists)
 		if n.Outer {
@@ -61,11 +69,7 @@ func sqlOf(node sql.Node) string {
 	case *sql.Distinct:
 		return "SELECT DISTINCT *" + from(n.Input)
 	case *sql.Sort:
-		var keys []string
-		for _, k := range n.Keys {
-			keys = append(keys, valueOf(k.Value)+map[bool]string{true: " DESC"}[k.Descending]+map[bool]string{true: " NULLS FIRST"}[k.NullsFirst])
-		}
-		return from(n.Input) + " ORDER BY " + commas(keys)
+		return from(n.Input) + orderOf(n.Keys)
 	case *sql.Limit:
 		return fmt.Sprint(from(n.Input), " LIMIT ", n.Rows, " OFFSET ", n.Offset)
 	}
@@ -95,6 +99,10 @@ func clausesOf(node sql.Node, values ...*expr.Expr) (all []string) {
 			}
 		}
 		all = clausesOf(n.Input, unguarded...)
+	case *sql.Shared:
+		all = clausesOf(n.Input)
+	case *sql.Window:
+		all = clausesOf(n.Input, n.Inputs()...)
 	case *sql.Unnest:
 		all = clausesOf(n.Input, n.Lists...)
 	case *sql.Distinct:
@@ -149,8 +157,55 @@ func guarded(node sql.Node, where *expr.Expr) sql.Node {
 
 func commas(all []string) string { return strings.Join(all, ", ") }
 
+func orderOf(keys []expr.SortKey) (order string) {
+	for i, k := range keys {
+		order += []string{" ORDER BY ", ", "}[min(i, 1)] + valueOf(k.Value) + map[bool]string{true: " DESC"}[k.Descending] + map[bool]string{true: " NULLS FIRST"}[k.NullsFirst]
+	}
+	return order
+}
+
+func windowOf(w *expr.Window, c *expr.WindowCall, columns []*expr.Expr) string {
+	call, order, unit, nulls := string(c.Op)+"()", slices.Clone(w.Order), "ROWS", map[bool]string{true: " IGNORE NULLS"}[c.IgnoreNulls]
+	var bounds [2]string
+	for i, b := range c.Frame {
+		directions := [2]string{" PRECEDING", " FOLLOWING"}
+		switch bounds[i] = fmt.Sprint(max(b.Offset, -b.Offset), directions[min(max(b.Offset, 0), 1)]); b.Unit {
+		case expr.Unbounded:
+			bounds[i] = "UNBOUNDED" + directions[i]
+		case expr.Peers:
+			if unit != "RANGE" {
+				unit = "GROUPS"
+			}
+			bounds[i] = strings.Replace("#"+bounds[i], "#0 PRECEDING", "#CURRENT ROW", 1)[1:]
+		case expr.Values:
+			limit := b.Limit
+			for limit.Op == expr.OpCast {
+				limit = limit.Args[0]
+			}
+			unit, bounds[i] = "RANGE", valueOf(limit.Args[1])+directions[map[bool]int{true: 1}[limit.Op == expr.OpAdd != order[0].Descending]]
+			order[0].Value = limit.Args[0]
+		}
+	}
+	switch {
+	case c.Aggregate != nil:
+		call = callOf(sql.Call{Aggregate: c.Aggregate})
+	case c.Op == expr.Ntile:
+		call = fmt.Sprintf("ntile(%d)", c.N)
+	case c.N == -1:
+		call = fmt.Sprintf("last_value(%s%s)", valueOf(c.Value), nulls)
+	case c.N < 0:
+		call = fmt.Sprintf("lag(%s, %d%s)", valueOf(c.Value), -c.N, nulls)
+	case c.N > 0:
+		call = fmt.Sprintf("nth_value(%s, %d%s)", valueOf(c.Value), c.N, nulls)
+	}
+	for i := 0; unit == "ROWS" && w.SeesTies() && (c.Op == expr.RowNumber || c.N != 0 || c.Aggregate != nil) && i < len(columns); i++ { // so that all calls agree on ties
+		order = append(order, expr.SortKey{Value: columns[i]})
+	}
+	return fmt.Sprintf("%s OVER (PARTITION BY %s%s %s BETWEEN %s AND %s)", call, commas(append(valuesOf(w.Partition), "true")), orderOf(order), unit, bounds[0], bounds[1])
+}
+
 func callOf(c sql.Call) string {
-	args, order, filter := commas(valuesOf(c.Args)), "", ""
+	args, filter := commas(valuesOf(c.Args)), ""
 	if c.Parameter != nil && c.Op != "median" {
 		args += ", " + valueOf(c.Parameter)
 	}
@@ -161,13 +216,10 @@ func callOf(c sql.Call) string {
 	for i := 0; c.Sorts() && i < len(c.Args); i++ {
 		keys = append(slices.Clip(keys), expr.SortKey{Value: c.Args[i]})
 	}
-	for i, k := range keys {
-		order += []string{" ORDER BY ", ", "}[min(i, 1)] + valueOf(k.Value) + map[bool]string{true: " DESC"}[k.Descending] + map[bool]string{true: " NULLS FIRST"}[k.NullsFirst]
-	}
 	if c.Filter != nil {
 		filter = " FILTER (WHERE " + valueOf(c.Filter) + ")"
 	}
-	return fmt.Sprintf("%s(%s%s%s)%s", c.Op, map[bool]string{true: "DISTINCT "}[c.Distinct], args, order, filter)
+	return fmt.Sprintf("%s(%s%s%s)%s", c.Op, map[bool]string{true: "DISTINCT "}[c.Distinct], args, orderOf(keys), filter)
 }
 
 func valuesOf(all []*expr.Expr) (values []string) {
@@ -303,6 +355,10 @@ func checkTree(node sql.Node) (err error) {
 		for _, k := range n.Keys {
 			reads([]*expr.Expr{k.Value}, n.Input)
 		}
+	case *sql.Shared:
+		only(n.Input)
+	case *sql.Window:
+		only(n.Input, n.Inputs()...)
 	case *sql.Unnest:
 		only(n.Input, n.Lists...)
 	case *sql.Distinct:

@@ -152,3 +152,20 @@ func (g *Generator) equality(left, right []value) string {
 	}
 	return pick(g, a+" = "+b, b+" = "+a)
 }
+
+// In these, # and a letter stand for the same value each time, so that no order among ties shows.
+var windows = map[class][]string{
+	integer: {
+		"rank() OVER (@ ORDER BY $x)", "dense_rank() OVER (@ ORDER BY $x DESC NULLS FIRST, $i)", "count(*) OVER (@)", "sum($i) OVER (@ ORDER BY $x)", "count(DISTINCT $x) OVER (@)",
+		"max($i) OVER (@ ORDER BY $i // 2 RANGE BETWEEN 3 PRECEDING AND 1 FOLLOWING)", "count($x) OVER (@ ORDER BY $x GROUPS BETWEEN 1 FOLLOWING AND 2 FOLLOWING)",
+		"first_value(#i IGNORE NULLS) OVER (@ ORDER BY #i DESC)",
+	},
+	number: {"avg($n) OVER (@)", "cume_dist() OVER (@ ORDER BY $x)", "median($i) OVER (@)"},
+	text:   {"min($s) OVER (@ ORDER BY $x RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)"},
+}
+
+func (g *Generator) window(from []value) value {
+	c := pick(g, integer, integer, integer, number, text)
+	call := strings.Replace(pick(g, windows[c]...), "@", pick(g, "", "PARTITION BY $x", "PARTITION BY $i, $b"), 1)
+	return value{text: strings.ReplaceAll(g.fill(call, g.class(), from, g.IntN(2)), "#i", g.operand(integer, from, 0)), class: c}
+}

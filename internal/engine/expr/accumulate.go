@@ -139,6 +139,12 @@ func (c *counts) merge(v *vector, groups []int32) {
 	}
 }
 
+func (c *counts) absorb(into, from []int32) {
+	for i, g := range into {
+		c.states[g] += c.states[from[i]]
+	}
+}
+
 func (c *counts) partial(out *vector, groups []int32) { c.finish(out, groups) }
 func (c *counts) finish(out *vector, groups []int32)  { gather(&out.ints, c.states, groups) }
 
@@ -237,6 +243,12 @@ func (a *exactSums) merge(v *vector, groups []int32) {
 			sum.high, _ = binary.Varint(state[n+m:])
 		}
 		a.states[g].add(sum, int64(count))
+	}
+}
+
+func (a *exactSums) absorb(into, from []int32) {
+	for i, g := range into {
+		a.states[g].add(a.states[from[i]].sum, a.states[from[i]].count)
 	}
 }
 
@@ -398,6 +410,12 @@ func (a *floatSums) merge(v *vector, groups []int32) {
 	}
 }
 
+func (a *floatSums) absorb(into, from []int32) {
+	for i, g := range into {
+		a.states[g].add(a.states[from[i]])
+	}
+}
+
 func (a *floatSums) finish(out *vector, groups []int32) {
 	for i, g := range groups {
 		switch s := a.states[g]; {
@@ -430,6 +448,14 @@ func (a *wordExtremes) update(v *vector, groups []int32) {
 		}
 		if s, below := &states[groups[i]], uint64(math.MaxInt64-(x^flip)); below >= s.below && (i >= len(null) || null[i] == 0) {
 			*s = wordExtreme{below, true}
+		}
+	}
+}
+
+func (a *wordExtremes) absorb(into, from []int32) {
+	for i, g := range into {
+		if s := a.states[from[i]]; s.seen && s.below >= a.states[g].below {
+			a.states[g] = s
 		}
 	}
 }
@@ -492,6 +518,14 @@ func (a *extremes) update(v *vector, groups []int32) {
 			}
 		}
 		a.tidy = a.kept.size()
+	}
+}
+
+func (a *extremes) absorb(into, from []int32) {
+	for i, g := range into {
+		if best, other := a.states[g], a.states[from[i]]; best == 0 || other != 0 && compareValues(a.kept, int(other), a.kept, int(best)) == a.better {
+			a.states[g] = other
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ func pickingAggregates() []aggregate {
 			Entry: Entry{Name: name, Aliases: aliases, Usage: string(name) + "(x, by)", About: about, Meaning: Expands}, values: 2,
 			expand: func(a *Aggregate) error {
 				by := a.Args[1]
-				known := test(OpNot, test(OpIsNull, by))
+				known := IsKnown(by)
 				a.Op, a.Args, a.Filter = "any_value", a.Args[:1], And(append(a.Filter.Conjuncts(), known)...)
 				a.Order = append([]SortKey{{Value: by, Descending: descending}}, a.Order...)
 				return checkOrdered(by)
@@ -128,6 +128,7 @@ func (a *firsts) update(tuple *vector, groups []int32) {
 	a.least.update(records, a.groups)
 }
 
+func (a *firsts) absorb(into, from []int32)           { a.least.absorb(into, from) }
 func (a *firsts) merge(v *vector, groups []int32)     { a.least.merge(v, groups) }
 func (a *firsts) partial(out *vector, groups []int32) { a.least.partial(out, groups) }
 

@@ -186,3 +186,6 @@ func Case(args ...*Expr) (*Expr, error) {
 	args[last] = results[0]
 	return &Expr{Op: OpCase, Type: results[0].Type, Args: args}, nil
 }
+
+// IsKnown returns e IS NOT NULL.
+func IsKnown(e *Expr) *Expr { return test(OpNot, test(OpIsNull, e)) }

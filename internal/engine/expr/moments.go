@@ -254,6 +254,22 @@ func (a *momentSums) merge(v *vector, groups []int32) {
 	}
 }
 
+func (a *momentSums) absorb(into, from []int32) {
+	for i, g := range into {
+		switch s, other := &a.states[g], &a.states[from[i]]; other.rows {
+		case 0:
+		case 1:
+			a.add(s, other.y, other.x)
+		default:
+			sums := a.sumsOf(s)
+			s.rows, s.infinite = s.rows+other.rows, s.infinite || other.infinite
+			for j, sum := range a.sumsOf(other) {
+				sums[j].merge(sum)
+			}
+		}
+	}
+}
+
 func (a *momentSums) finish(out *vector, groups []int32) {
 	for i, g := range groups {
 		s, m, ok, kept := a.states[g], &a.group, false, len(a.sums)

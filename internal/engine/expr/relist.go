@@ -120,7 +120,7 @@ func among(list, other *Expr, has bool) (*Expr, error) {
 		if err != nil || has {
 			return found, err
 		}
-		return And(test(OpNot, test(OpIsNull, element)), test(OpNot, found)), nil
+		return And(IsKnown(element), test(OpNot, found)), nil
 	})
 }
 

@@ -110,6 +110,14 @@ func (s *States) Merge(partial []columnar.Column, rows, groups []int32) error {
 	return inChunks(len(rows), func(from, to int) { s.accumulator.merge(s.read(partial, rows[from:to]), groups[from:to]) })
 }
 
+// An absorber is an accumulator that does not keep all rows.
+type absorber interface{ absorb(into, from []int32) }
+
+// Absorb adds the state of group from[i] to group into[i], for one i after another. No Update or Merge may follow, and the states must not keep all rows.
+func (s *States) Absorb(into, from []int32) error {
+	return try(func() { s.accumulator.(absorber).absorb(into, from) })
+}
+
 // AppendPartial appends the states of some groups to the leaves of the Field of the aggregate's Partial.
 func (s *States) AppendPartial(dst []columnar.Column, groups []int32) error {
 	return inChunks(len(groups), func(from, to int) {

@@ -30,6 +30,8 @@ func structural() []function {
 		{Entry: internal(OpMean), kernel: mean, fails: neverFails},
 		{Entry: internal(OpAtMostOne), kernel: fixed(atMostOne), fails: mayFail},
 		{Entry: internal(OpKey), kernel: fixed(keyOperation), bytes: copiesBytes, fails: mayFail},
+		{Entry: internal(OpWhole), kernel: fixed(wholeOperation), bytes: func(_ *vector, args []*vector) int { return args[0].copiedBytes(0, args[0].n) }, fails: neverFails},
+		{Entry: internal(OpHash), kernel: hashing, fails: neverFails},
 		{Entry: internal(OpPartition), kernel: partitioner, bytes: copiesBytes, fails: mayFail},
 		{Entry: internal(OpNumbered), kernel: func(*Expr) operation { return numberer() }, bytes: copiesBytes, fails: mayFail},
 		{Entry: internal(OpRanked), kernel: func(e *Expr) operation { return ranker(e.Text) }, bytes: copiesBytes, fails: mayFail},

@@ -112,6 +112,12 @@ func IntervalOf(text string) (*Expr, error) {
 	return constant(Type{Kind: Interval}, text), nil
 }
 
+// Months returns those of an interval, and whether any part of it is negative.
+func (e *Expr) Months() (months int64, negative bool) {
+	parts, _ := parseInterval(e.Text)
+	return parts[0], slices.Min(parts[:]) < 0
+}
+
 func namesOf[T any](m map[string]T) string { return strings.Join(slices.Sorted(maps.Keys(m)), ", ") }
 
 func parseInterval(text string) (sum interval, ok bool) {

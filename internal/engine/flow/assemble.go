@@ -113,7 +113,10 @@ func (a *assembler) operators(nodes []*Node) (operators []plan.Operator) {
 			continue
 		}
 		o := *n.Map
-		if o.Schema = n.Schema; n.held() != nil {
+		if o.Schema = n.Schema; n.held() != nil && o.Window != nil {
+			o.Window = new(*o.Window)
+			o.Window.Summaries = new(a.add(n))
+		} else if n.held() != nil {
 			o.Place = &plan.Order{Keys: o.Place.Keys, Samples: new(a.add(n))}
 		}
 		operators = append(operators, o)

@@ -50,7 +50,7 @@ func (c *cutter) divide(n *Node) error {
 	case n.Gather != nil:
 		// With a power of two, the bits of a place that are left say where it is within its part.
 		parts, g := 1<<bits.Len(uint(min(pieces, mostParts)-1)), *n.Gather
-		n.Gather = &Gather{g.Operator, g.Scale * uint64(parts)}
+		n.Gather = &Gather{g.Operator, g.Scale * uint64(parts), g.Whole}
 		c.inParts(n, plan.Spool{Parts: parts, Scale: g.Scale})
 	case n.Holding.Lopsided || c.lopsided(n.held()):
 		return c.byRows(n, pieces)

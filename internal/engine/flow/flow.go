@@ -11,6 +11,7 @@
 //	assemble.go  that part as a Step
 //	lower.go     groups, sorts and some joins, in terms of simpler nodes
 //	quantile.go  quantiles of groups that no rank has room for
+//	window.go    windows, also of partitions that no rank has room for
 //	either.go    choices that wait for a count of rows
 //	sample.go    the samples of a sort
 //	divide.go    spilling: a set that does not fit, in terms of smaller ones
@@ -135,6 +136,8 @@ func (q *Query) GiveUp(why Shortage, room Room) error {
 	n := q.target(q.For).Branches[0].find(set.Name)
 	verdict := notAlone
 	switch others := func(s Set) bool { return s.Name != set.Name && (s.Key != nil || s.Scale != 0) }; {
+	case n.Map != nil && n.Map.Window != nil:
+		return errNoRoom("the rows that the frames of a window reach in other parts of a large partition")
 	case n.Map != nil:
 		return errNoRoom("the sample of a sort")
 	case set.BroadcastPipe != nil && !n.Join.FewKeys:

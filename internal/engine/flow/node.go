@@ -27,6 +27,8 @@ type Node struct {
 	Aggregate *plan.Aggregate `json:",omitempty"`
 	// Sort has Keys, a Limit or both. With only a Limit, it keeps the order of an input that is sorted.
 	Sort *plan.Order `json:",omitempty"`
+	// Window gives the rows of one input, in no order, with the results of its calls.
+	Window *expr.Window `json:",omitempty"`
 	// Offset is how many of the rows within a Sort's Limit are left out.
 	Offset int64 `json:",omitempty"`
 	// Values has no input. It has a list of constants for each field.
@@ -50,6 +52,8 @@ type Node struct {
 type Gather struct {
 	Operator plan.Operator
 	Scale    uint64
+	// Whole says that a Sort is for a window, and needs all rows of a place at once.
+	Whole bool `json:",omitempty"`
 }
 
 // Holding is what steps have shown of a set.
@@ -61,8 +65,10 @@ type Holding struct {
 	Lopsided bool `json:",omitempty"`
 	// Samplings counts how often the rows of a sort have been sampled again.
 	Samplings int `json:",omitempty"`
-	// Weighed says that an aggregate is known to have room for the values of each group.
+	// Weighed says that an aggregate is known to have room for the values of each group, or a window for each partition.
 	Weighed bool `json:",omitempty"`
+	// Partitions is the estimate of a window's.
+	Partitions float64 `json:",omitempty"`
 	// Tried is how many pairs of a join have been too few for a limit.
 	Tried float64 `json:",omitempty"`
 }
@@ -138,7 +144,7 @@ func (n *Node) streamed() *Node {
 	return nil
 }
 
-// held returns the input that fills a node's set, or nil if it has none. The second input of a Map is the samples of its Place.
+// held returns the input that fills a node's set, or nil if it has none. The second input of a Map is the samples of its Place, or the summaries of its Window.
 func (n *Node) held() *Node {
 	switch {
 	case n.Join != nil:

@@ -24,12 +24,15 @@ func (c *cutter) weighGroups(n *Node) bool {
 	if n.Holding.Weighed = true; max(c.size(in).Rows, in.spine()[0].Scan.Read) <= most {
 		return false
 	}
-	groups := len(n.Aggregate.Groups)
-	counts := aggregated(in.clone(), n.Rows, n.Aggregate.Groups, must(expr.NewAggregate("count", nil, nil)))
-	isHeavy := must(expr.Call(expr.OpGreater, expr.Column(groups, expr.Type{Kind: expr.BigInt}), must(expr.Number(strconv.FormatInt(int64(most), 10)))))
-	heavy := &Node{Schema: counts.Schema, Size: Size{0, counts.RowBytes}, Inputs: []*Node{counts}, Map: &plan.Operator{Filter: isHeavy}}
-	*n = *either(heavy, 1, inTwoPasses(n), new(*n))
+	*n = *either(heavyGroups(in, n.Rows, n.Aggregate.Groups, most), 1, inTwoPasses(n), new(*n))
 	return true
+}
+
+// heavyGroups returns those of about so many groups that have more than most rows.
+func heavyGroups(in *Node, all float64, groups []*expr.Expr, most float64) *Node {
+	counts := aggregated(in.clone(), all, groups, must(expr.NewAggregate("count", nil, nil)))
+	isHeavy := must(expr.Call(expr.OpGreater, expr.Column(len(groups), expr.Type{Kind: expr.BigInt}), must(expr.Number(strconv.FormatInt(int64(most), 10)))))
+	return &Node{Schema: counts.Schema, Size: Size{0, counts.RowBytes}, Inputs: []*Node{counts}, Map: &plan.Operator{Filter: isHeavy}}
 }
 
 func aggregated(in *Node, rows float64, groups []*expr.Expr, calls ...*expr.Aggregate) *Node {
@@ -46,39 +49,33 @@ func aggregated(in *Node, rows float64, groups []*expr.Expr, calls ...*expr.Aggr
 
 // inTwoPasses returns an aggregate whose rows are first joined with the brackets of their groups' quantiles.
 func inTwoPasses(n *Node) *Node {
-	in, fields := n.Inputs[0], n.Inputs[0].fields()
-	// Unlike the groups themselves, their key is never NULL, so that a join can go by it.
-	blob := expr.Type{Kind: expr.Blob}
-	null := must(expr.Cast(expr.String(`\xFF`), blob))
-	key := null
-	for _, group := range n.Aggregate.Groups {
-		key = must(expr.Call(expr.OpConcat, key, must(expr.Call("coalesce", must(expr.KeyOf(group)), null))))
-	}
-	var values []*expr.Expr
-	for field, t := range expr.TypesOf(fields) {
-		values = append(values, expr.Column(field, t))
-	}
-	keyed := &Node{
-		Schema: fields.Concat(schemaOf(blob)).Marshal(), Size: Size{in.Rows, in.RowBytes + keyBytes},
-		Inputs: []*Node{in.clone()}, Map: &plan.Operator{Compute: append(values, key)},
-	}
-	second := &plan.Aggregate{Groups: n.Aggregate.Groups, Calls: slices.Clone(n.Aggregate.Calls)}
+	in, second := n.Inputs[0], &plan.Aggregate{Groups: n.Aggregate.Groups, Calls: slices.Clone(n.Aggregate.Calls)}
 	var brackets []*expr.Aggregate
 	for i, call := range second.Calls {
 		if bracket := call.Bracket(); bracket != nil {
-			second.Calls[i], brackets = call.Within(len(values)+1+len(brackets)), append(brackets, bracket)
+			second.Calls[i], brackets = call.Within(len(in.fields().Fields)+len(brackets)), append(brackets, bracket)
 		}
 	}
-	first, held := aggregated(in.clone(), n.Rows, []*expr.Expr{key}, brackets...), upTo(1 + len(brackets))[1:]
-	joined := &Node{
-		Schema: keyed.fields().Concat(first.fields().Select(held...)).Marshal(), Size: Size{in.Rows, keyed.RowBytes + first.RowBytes},
-		Inputs: []*Node{skew.Build: first, skew.Probe: keyed},
+	return &Node{Schema: n.Schema, Size: n.Size, Inputs: []*Node{withAggregates(in, n.Rows, second.Groups, brackets)}, Aggregate: second}
+}
+
+// withAggregates returns each of some rows with the results of some calls for its group, of which there are about so many. It reads the rows twice.
+func withAggregates(in *Node, all float64, groups []*expr.Expr, calls []*expr.Aggregate) *Node {
+	// Unlike the groups themselves, their key is never NULL, so that a join can go by it.
+	key := expr.Bool(true)
+	if len(groups) > 0 {
+		key = must(expr.KeyOf(expr.Pack(groups...)))
+	}
+	width := len(in.fields().Fields)
+	results, held := aggregated(in.clone(), all, []*expr.Expr{key}, calls...), upTo(1 + len(calls))[1:]
+	return &Node{
+		Schema: in.fields().Concat(results.fields().Select(held...)).Marshal(), Size: Size{in.Rows, in.RowBytes + results.RowBytes},
+		Inputs: []*Node{skew.Build: results, skew.Probe: in.beside(key, keyBytes)},
 		Join: &Join{
-			Keys: [2][]int{skew.Build: {0}, skew.Probe: {len(values)}}, Held: held, Pairs: true,
-			Fields: [2][]int{skew.Probe: upTo(len(values) + 1 + len(brackets))},
+			Keys: [2][]int{skew.Build: {0}, skew.Probe: {width}}, Held: held, Pairs: true,
+			Fields: [2][]int{skew.Probe: slices.Delete(upTo(width+1+len(calls)), width, width+1)},
 		},
 	}
-	return &Node{Schema: n.Schema, Size: n.Size, Inputs: []*Node{joined}, Aggregate: second}
 }
 
 // must is for expressions whose types have been checked.

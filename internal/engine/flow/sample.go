@@ -45,7 +45,7 @@ func (c *cutter) spoolSamples(in *Node, drawn *plan.Order, expected Size) *Node 
 
 // thinSamples reports whether a Place needs new samples, since it has far more rows than were expected. Every rank would hold too many.
 func (c *cutter) thinSamples(n *Node) bool {
-	if n.Map == nil || n.Map.Place.ByFootprint {
+	if n.Map == nil || n.Map.Place == nil || n.Map.Place.ByFootprint {
 		return false
 	}
 	made, expected := c.size(n.held()), c.size(n)

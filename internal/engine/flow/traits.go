@@ -37,6 +37,10 @@ func (n *Node) traits() traits {
 		return traits{together: byKeys(n.Aggregate.Groups), lower: (*cutter).lowerAggregate, chooses: true}
 	case n.Sort != nil:
 		return traits{together: nearRows, lower: (*cutter).lowerSort, sorts: len(n.Sort.Keys) > 0, keepsOrder: true, chooses: n.Sort.Limit != nil}
+	case n.Window != nil:
+		return traits{together: equalKeys, lower: (*cutter).lowerWindow, chooses: true}
+	case n.Gather != nil && n.Gather.Whole:
+		return traits{together: equalKeys, label: "window"}
 	case n.Values != nil:
 		return traits{together: allRows, lower: (*cutter).lowerValues}
 	case n.Map != nil:
@@ -59,7 +63,7 @@ func traitsOf(o *plan.Operator) traits {
 		return traits{together: eachRow, keepsOrder: true, keepsRows: true}
 	case o.Filter != nil, o.Unnest != nil:
 		return traits{together: eachRow, keepsOrder: true}
-	case o.Combine != nil, o.Top != nil, o.Sample != nil, o.Place != nil:
+	case o.Combine != nil, o.Top != nil, o.Sample != nil, o.Place != nil, o.Window != nil:
 		return traits{together: eachRow}
 	case o.Merge != nil:
 		return traits{together: byKeys(o.Merge.Groups), label: "group"}
@@ -85,6 +89,8 @@ func (n *Node) Expressions() []*expr.Expr {
 		return []*expr.Expr{n.Scan.Filter}
 	case n.Join != nil:
 		return []*expr.Expr{n.Join.Condition}
+	case n.Window != nil:
+		return n.Window.Inputs()
 	case n.Map != nil:
 		return n.Map.Expressions()
 	}

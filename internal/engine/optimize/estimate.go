@@ -151,6 +151,8 @@ func (o *optimizer) weighCarried(output []*expr.Expr) {
 	for i, c := range slices.Backward(o.columns) { // A value reads only earlier columns.
 		switch {
 		case !wanted[i] && !c.maker.traits().summarizes:
+		case c.maker.op == windowing:
+			want(c.maker.window.Inputs()...)
 		case c.call != nil:
 			want(c.call.Inputs()...)
 		case c.maker.op != scanning:

@@ -5,17 +5,21 @@ import (
 	"lockstep/internal/engine/sql"
 )
 
-// adoptLimit has the copies of one limit share their rows, since each might pick others. A union
-// of one input stands between them and the rest of the query, so that all copies stay alike.
 func (o *optimizer) adoptLimit(b *sql.Limit) *node {
 	n := over(sorting, o.adopt(b.Input, true))
 	n.order.Limit, n.offset = new(b.Offset+b.Rows), b.Offset
-	if o.adopted[b.At]++; o.copies[b.At] < 2 {
+	return o.share(n, b.At, b.Columns())
+}
+
+// share has the copies of one place in the text share their rows, since each might pick others. A union
+// of one input stands between them and the rest of the query, so that all copies stay alike.
+func (o *optimizer) share(n *node, at int, columns []*expr.Expr) *node {
+	if o.adopted[at]++; o.copies[at] < 2 {
 		return n
 	}
-	n = o.unite([]*node{n}, [][]*expr.Expr{o.translateAll(b.Columns())})
-	n.shared = b.At
-	return o.extend(n, n.made, b.Columns())
+	n = o.unite([]*node{n}, [][]*expr.Expr{o.translateAll(columns)})
+	n.shared = at
+	return o.extend(n, n.made, columns)
 }
 
 // limited returns the first rows of n, without the first offset of those. A sort does less if it knows the limit.

@@ -5,6 +5,7 @@
 //	push.go                each condition goes as far down as it may
 //	limit.go               a limit picks its rows once, and may shorten scans
 //	unnest.go              only the members of elements that are read become columns
+//	window.go              a window computes only the calls that are read
 //	reduce.go              a grouping below a join may first drop the rows whose keys the join cannot match
 //	order.go               joins are put in order, by the estimates of estimate.go
 //	extremes.go            a semi join by one comparison may need only the least and the greatest value of each key

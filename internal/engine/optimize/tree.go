@@ -30,12 +30,13 @@ type node struct {
 	conditions []*expr.Expr // of a scan, a filter or a join. Each is tested on the rows that pass those before it
 	kind       sql.JoinKind // never Right
 	keys       [2][]*expr.Expr
-	made       []*expr.Expr   // the groups, or a union's columns
+	made       []*expr.Expr   // the groups, or the columns of a union or a window
 	branches   [][]*expr.Expr // of a union, the values of each input. Of a listing, those of each column
 	unnest     *unnested
+	window     *expr.Window
 	order      plan.Order
 	offset     int64 // of a sort. Its limit counts these rows too
-	shared     int   // of a union: the place of the limit whose copies share its rows
+	shared     int   // of a union: the place of the limit or the windows whose copies share its rows
 	reduces    bool  // of a semi join: it is there only for speed
 	empty      *bool // once it is known
 }
@@ -145,6 +146,10 @@ func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
 		return n
 	case *sql.Unnest:
 		return o.adoptUnnest(b, ordered)
+	case *sql.Window:
+		return o.adoptWindow(b)
+	case *sql.Shared:
+		return o.share(o.adopt(b.Input, ordered), b.At, b.Columns())
 	case *sql.Limit:
 		return o.adoptLimit(b)
 	case *sql.UnionAll:

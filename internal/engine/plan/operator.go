@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"slices"
 
 	"lockstep/internal/engine/expr"
 )
@@ -36,7 +37,8 @@ type Operator struct {
 	// those of equal rows, by Samples: a broadcast set of what a Sample gave. If that is nil, all places are 0.
 	Place *Order `json:",omitempty"`
 	// Sort follows the Load of what its Place gave. It gives the rows in order, without their places, and at most Limit of a bucket.
-	Sort *Order `json:",omitempty"`
+	Sort   *Order  `json:",omitempty"`
+	Window *Window `json:",omitempty"`
 }
 
 // IgnoresBatches reports whether it gives the same rows in the same order, wherever its batches end and whatever room it has.
@@ -55,6 +57,9 @@ func (o *Operator) Expressions() []*expr.Expr {
 	}
 	if o.Unnest != nil {
 		all = append(all, o.Unnest.Lists...)
+	}
+	if o.Window != nil {
+		all = append(all, o.Window.Inputs()...)
 	}
 	if a := cmp.Or(o.Combine, o.Merge); a != nil {
 		all = append(all, a.Groups...)
@@ -96,6 +101,31 @@ type Unnest struct {
 	Values []*expr.Expr `json:",omitempty"`
 	// Outer says that a row without elements is given once, with NULL for all Values.
 	Outer bool `json:",omitempty"`
+}
+
+// A Window follows a Sort by its Keys that has whole partitions, or whole segments. It gives each row with the result of each call.
+type Window struct {
+	expr.Window
+	// Segmented says that a row's last field is its segment, which is not given, and by which the rows are sorted first.
+	// A row that is earlier in the order is never in a later segment.
+	Segmented bool `json:",omitempty"`
+	// Summarizes says that it gives the summaries of segments instead, and Summaries is the broadcast set of those.
+	Summarizes bool   `json:",omitempty"`
+	Summaries  *SetID `json:",omitempty"`
+}
+
+// SummaryCounts is how many a summary has. It is a row of the input, those counts, and the state of each aggregate.
+const SummaryCounts = 3
+
+// SummaryTypes returns those of the fields that a summary adds to a row.
+func (w *Window) SummaryTypes() []expr.Type {
+	types := slices.Repeat([]expr.Type{{Kind: expr.BigInt}}, SummaryCounts)
+	for _, call := range w.Calls {
+		if call.Aggregate != nil {
+			types = append(types, call.Aggregate.Partial())
+		}
+	}
+	return types
 }
 
 // An Aggregate groups rows. NULLs are equal in that, and so are NaNs.

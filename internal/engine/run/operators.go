@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/engine/op/compute"
 	"lockstep/internal/engine/op/project"
 	"lockstep/internal/engine/op/sort"
+	"lockstep/internal/engine/op/window"
 	"lockstep/internal/engine/plan"
 )
 
@@ -53,6 +54,8 @@ func (st *planned) local(at int, set contents, z *plan.Sizes, memory int64) (loc
 		return sort.NewSample(o.Sample, in, out)
 	case o.Place != nil:
 		return sort.NewPlace(o.Place, in, out, set.samples)
+	case o.Window != nil:
+		return window.New(o.Window, in, out, set.summaries, z, plan.LargestComputedRow(memory))
 	}
 	return nil, errMisplaced
 }
@@ -82,6 +85,8 @@ func (s *rankRound) needs(o *plan.Operator) *broadcastSet {
 		return s.broadcasts[o.Lookup.Set]
 	case o.Place != nil && o.Place.Samples != nil:
 		return s.broadcasts[*o.Place.Samples]
+	case o.Window != nil && o.Window.Summaries != nil:
+		return s.broadcasts[*o.Window.Summaries]
 	}
 	return nil
 }

@@ -146,6 +146,8 @@ func (s *rankRound) openStage(p *plan.Stage) (_ *planned, err error) {
 		}
 		if o.Place != nil && o.Place.Samples != nil {
 			s.broadcasts[*o.Place.Samples].isSample = true
+		} else if o.Window != nil && o.Window.Summaries != nil {
+			s.broadcasts[*o.Window.Summaries].window = o.Window
 		}
 	}
 	return st, nil

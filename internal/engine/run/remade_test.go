@@ -152,7 +152,7 @@ func TestAMorselThatIsMadeAgainWithOtherMemoryCoresAndBatchesIsTheSame(t *testin
 			wanted = append(wanted, field.Name)
 		}
 		for _, kind := range wanted {
-			if _, ok := seen.Load(kind); !ok && !slices.Contains([]string{"Merge", "Sort", "Values", "Sample"}, kind) { // Those never come before a set.
+			if _, ok := seen.Load(kind); !ok && !slices.Contains([]string{"Merge", "Sort", "Values", "Sample", "Window"}, kind) { // Those never come before a set.
 				t.Errorf("no query has a Filling with %s", kind)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/engine/op/broadcast"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/op/sort"
+	"lockstep/internal/engine/op/window"
 	"lockstep/internal/engine/plan"
 )
 
@@ -167,6 +168,7 @@ type broadcastSet struct {
 	*plan.Set
 	stage    *planned // that makes its rows
 	isSample bool
+	window   *plan.Window // whose summaries it has, or nil
 	start    func()
 
 	built chan struct{} // closed once the rest is set
@@ -174,11 +176,12 @@ type broadcastSet struct {
 	err error
 }
 
-// The contents of a broadcast set are a table or samples. size is what they take, or about what they would have taken.
+// The contents of a broadcast set are a table, samples or summaries. size is what they take, or about what they would have taken.
 type contents struct {
-	table   *broadcast.Table
-	samples *sort.Samples
-	size    int64
+	table     *broadcast.Table
+	samples   *sort.Samples
+	summaries *window.Summaries
+	size      int64
 }
 
 func (w *broadcastSet) isBuilt() bool {
@@ -217,6 +220,12 @@ func (s *rankRound) build(ctx context.Context, w *broadcastSet) {
 	if w.isSample {
 		if w.samples, w.err = sort.ReadSamples(ctx, rows); w.err == nil {
 			w.size = int64(w.samples.Size())
+		}
+	} else if w.window != nil {
+		if w.summaries, w.err = window.ReadSummaries(ctx, w.window, rows, s.roomFor(w)); w.err == nil {
+			if w.size = w.summaries.Size(); w.size > s.roomFor(w) {
+				w.err = bucket.ErrOverflow
+			}
 		}
 	} else if w.table, w.err = broadcast.Build(ctx, rows, w.Set, s.roomFor(w)); w.err == nil {
 		w.size = w.table.Size()

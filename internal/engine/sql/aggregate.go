@@ -7,23 +7,23 @@ import (
 	"lockstep/internal/engine/meaning"
 )
 
-// addCall returns the value of an aggregate.
-func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
-	checkOfRow(t, "an aggregate")
+// aggregateOf binds a call whose arguments read the columns of g, unless that is nil. It takes the rows in some order, unless it has its own.
+// Its value is what result makes of its column.
+func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ *expr.Aggregate, result func(*expr.Expr) *expr.Expr) {
 	values, keys, filter := t.parts()
 	written := expr.Aggregate{Op: expr.Op(t.text)}
 	for _, value := range values {
-		written.Args = append(written.Args, b.typed(value, nil))
+		written.Args = append(written.Args, b.typed(value, g))
 	}
 	for i, key := range keys {
-		value, item := b.typed(key, nil), t.call.order[i]
+		value, item := b.typed(key, g), t.call.order[i]
 		if checkOrdered(key.at, value); key.isLiteral() {
 			refuse(key.at, "ORDER BY a literal has no effect in an aggregate: name the column")
 		}
 		written.Order = append(written.Order, expr.SortKey{Value: value, Descending: item.descending, NullsFirst: item.nullsFirst})
 	}
 	if filter != nil {
-		written.Filter = b.typed(filter, nil)
+		written.Filter = b.typed(filter, g)
 	}
 	f, _ := expr.AggregateFunction(written.Op)
 	for i := 0; t.call.distinct && i < len(values); i++ {
@@ -41,7 +41,17 @@ func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
 		if value := a.Distinguished()[0]; a.Sorts() && value != a.Args[0] {
 			a.Order = append(a.Order, expr.SortKey{Value: value})
 		}
-	} else if a.Sorts() && a.Order == nil && a.StateSize() == expr.AllRowsState {
+	} else if a.Sorts() && a.Order == nil {
+		a.Order = order
+	}
+	return a, result
+}
+
+// addCall returns the value of an aggregate.
+func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
+	checkOfRow(t, "an aggregate")
+	a, result := b.aggregateOf(t, nil, nil)
+	if !t.call.distinct && a.Sorts() && a.Order == nil && a.StateSize() == expr.AllRowsState {
 		g.unordered = t.at
 	}
 	value := result(b.add(g, Call{Aggregate: a, Distinct: t.call.distinct}))
@@ -98,6 +108,8 @@ func isSorted(node Node) bool {
 	case *Filter:
 		return isSorted(n.Input)
 	case *Project:
+		return isSorted(n.Input)
+	case *Shared:
 		return isSorted(n.Input)
 	case *Limit:
 		return isSorted(n.Input)

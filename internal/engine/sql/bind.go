@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"slices"
+
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/meaning"
@@ -75,19 +77,37 @@ func (b *binder) query(q *query, env environment) relation {
 // sorted applies a query's ORDER BY, given its keys, and its LIMIT.
 func sorted(node Node, q *query, keys []*expr.Expr) Node {
 	if q.order != nil {
-		sort := &Sort{Input: node}
-		for i, item := range q.order {
-			checkOrdered(item.value.at, keys[i])
-			key, err := meaning.SortKey(keys[i])
-			check(item.value.at, err)
-			sort.Keys = append(sort.Keys, SortKey{Value: key, Descending: item.descending, NullsFirst: item.nullsFirst})
-		}
-		node = sort
+		node = &Sort{node, sortKeys(q.order, keys)}
 	}
 	if q.limit != nil {
 		node = &Limit{Input: node, Rows: *q.limit, Offset: q.offset, At: q.limitAt}
 	}
 	return node
+}
+
+func sortKeys(items []orderItem, values []*expr.Expr) (keys []SortKey) {
+	for i, item := range items {
+		keys = append(keys, sortKey(item, values[i]))
+	}
+	return keys
+}
+
+func sortKey(item orderItem, value *expr.Expr) SortKey {
+	checkOrdered(item.value.at, value)
+	key, err := meaning.SortKey(value)
+	check(item.value.at, err)
+	return SortKey{Value: key, Descending: item.descending, NullsFirst: item.nullsFirst}
+}
+
+// withoutAll returns the query with the numbers of so many columns in place of an ORDER BY ALL.
+func (q query) withoutAll(columns int) *query {
+	if len(q.order) == 1 && q.order[0].value.kind == starTerm {
+		q.order = slices.Repeat(q.order, columns)
+		for i := range q.order {
+			q.order[i].value = numeral(q.order[i].value.at, int64(i+1))
+		}
+	}
+	return &q
 }
 
 func checkOrdered(at int, e *expr.Expr) {

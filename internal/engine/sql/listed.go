@@ -140,7 +140,7 @@ func (b *binder) listed(at int, node Node, needed []*expr.Expr) listing {
 		}
 		return results
 	}
-	refuse(at, "a subquery over a row's own list cannot have GROUP BY, a window, or a subquery that reads a table: unnest the list in the outer query's FROM instead")
+	refuse(at, "a subquery over a row's own list cannot have GROUP BY, a window, DISTINCT ON, or a subquery that reads a table: unnest the list in the outer query's FROM instead")
 	return listing{}
 }
 

@@ -52,11 +52,12 @@ func (p *parser) search(before token) token {
 	name := expr.Op(t.key)
 	f, _ := expr.Function(name)
 	_, isAggregate := expr.AggregateFunction(name)
+	_, isWindowed := windowFunctions[t.key]
 	switch isCall := p.peek().key == "("; {
 	case t.kind != wordToken, before.key == ".", before.key == "as":
 	case advice[t.key] != "" && (reserved[t.key] || isCall):
 		p.lack(t.at, strings.ToUpper(t.key), advice[t.key])
-	case isCall && isName(t) && !ownSyntax[t.key] && !isAggregate && !f.IsCalled(name) && (beforeValue[before.key] || before.key == "," && !p.atTableNames()):
+	case isCall && isName(t) && !ownSyntax[t.key] && !isAggregate && !isWindowed && !f.IsCalled(name) && (beforeValue[before.key] || before.key == "," && !p.atTableNames()):
 		p.lack(t.at, fmt.Sprintf("the function %.40q", t.text), aboutFunctions)
 	}
 	return t

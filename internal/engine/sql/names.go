@@ -51,6 +51,8 @@ func (s *speller) term(t *term) {
 	switch t.kind {
 	case lambdaTerm:
 		s.write("(lambda ", strings.Join(mapped(t.path, identifier), ", "), ": ", t.args, ")")
+	case windowTerm:
+		s.window(t)
 	case namedTerm:
 		s.write(identifier(t.text), " := ", t.args)
 	case unnestTerm:
@@ -101,7 +103,7 @@ func (s *speller) term(t *term) {
 func (s *speller) aggregate(t *term) {
 	values, keys, filter := t.parts()
 	switch {
-	case len(values) == 0:
+	case len(values) == 0 && t.window == nil:
 		s.write("count_star(")
 	case t.call.distinct:
 		s.write(identifier(t.text), "(DISTINCT ", values)
@@ -110,6 +112,9 @@ func (s *speller) aggregate(t *term) {
 	}
 	for i, key := range keys {
 		s.write([]string{" ORDER BY ", ", "}[min(i, 1)], key, t.call.order[i].spelled)
+	}
+	if t.window != nil && t.window.ignoreNulls {
+		s.write(" IGNORE NULLS")
 	}
 	if s.write(")"); filter != nil {
 		s.write(" FILTER (WHERE ", filter, ")")

@@ -31,7 +31,8 @@ func (p *parser) call() *term {
 	case "trim":
 		return parenthesized(p, func() *term { return p.trim(t.at) })
 	}
-	if _, ok := expr.AggregateFunction(expr.Op(t.text)); ok {
+	_, isWindowed := windowFunctions[t.text]
+	if _, ok := expr.AggregateFunction(expr.Op(t.text)); ok || isWindowed {
 		return p.aggregate(t)
 	}
 	if f, _ := expr.Function(expr.Op(t.text)); !f.IsCalled(expr.Op(t.text)) {
@@ -129,7 +130,8 @@ func (p *parser) aggregate(t term) *term {
 	p.expect("(")
 	var args []*term
 	t.kind, t.call = aggregateTerm, &aggregateCall{distinct: !p.skip("all") && p.skip("distinct")}
-	if t.text != "count" || t.call.distinct || !p.accept("*") && p.peek().key != ")" {
+	_, isWindowed := windowFunctions[t.text]
+	if t.text != "count" && !isWindowed || t.call.distinct || (isWindowed || !p.accept("*")) && p.peek().key != ")" {
 		args = p.expressions()
 	}
 	if t.call.values = len(args); args != nil && p.accept("order by") {
@@ -138,11 +140,16 @@ func (p *parser) aggregate(t term) *term {
 	for i, item := range t.call.order {
 		args, t.call.order[i].value = append(args, item.value), nil
 	}
+	ignoreNulls := p.skip("ignore nulls")
+	isWindowed = ignoreNulls || p.skip("respect nulls") || isWindowed
 	p.expect(")")
 	if p.skip("filter (") {
 		p.skip("where")
 		args = append(args, p.expression())
 		p.expect(")")
+	}
+	if isWindowed || p.peek().key == "over" {
+		return p.over(*t.over(args...), ignoreNulls)
 	}
 	return t.over(args...)
 }

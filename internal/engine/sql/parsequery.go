@@ -11,6 +11,7 @@ import (
 func (p *parser) query() *query {
 	p.descend()
 	defer p.ascend()
+	defer func(outer map[string]*windowSpec) { p.windows = outer }(p.windows)
 	with := p.with()
 	q := p.queryAfter(p.queryPart())
 	if with != nil {
@@ -29,7 +30,11 @@ func (p *parser) queryAfter(q *query) *query {
 		return q
 	}
 	if p.accept("order by") {
-		q.order = list(p, p.orderItem)
+		if p.skip("all") {
+			q.order = append(q.order, p.orderItemOf(true))
+		} else {
+			q.order = list(p, p.orderItem)
+		}
 	}
 	at, rows, limited, skips := p.peek().at, int64(noLimit), false, false
 	for range 2 {
@@ -128,11 +133,21 @@ func (p *parser) queryPart() *query {
 		s.items, s.from = []selectItem{{value: &term{kind: starTerm, at: at}}}, []*source{{at: at, rows: p.values()}}
 		return &query{at: at, single: s}
 	}
-	p.expect("select")
-	s.distinct = p.accept("distinct")
-	s.items = list(p, p.selectItem)
-	if s.from = noFrom(at); p.accept("from") {
-		s.from = list(p, p.joins)
+	p.windows = nil
+	if p.skip("from") {
+		s.from, s.items = list(p, p.joins), []selectItem{{value: &term{kind: starTerm, at: at}}}
+	}
+	if s.from == nil || p.peek().key == "select" {
+		p.expect("select")
+		if s.distinct = p.accept("distinct"); s.distinct && p.skip("on") {
+			s.distinct, s.distinctOn = false, mapped(parenthesized(p, p.expressions), func(t *term) orderItem { return orderItem{value: t} })
+		}
+		s.items = list(p, p.selectItem)
+	}
+	if s.from == nil {
+		if s.from = noFrom(at); p.accept("from") {
+			s.from = list(p, p.joins)
+		}
 	}
 	if p.accept("where") {
 		s.where = p.expression()
@@ -144,6 +159,12 @@ func (p *parser) queryPart() *query {
 	}
 	if p.accept("having") {
 		s.having = p.expression()
+	}
+	if p.skip("window") {
+		list(p, p.windowDefinition)
+	}
+	if p.skip("qualify") {
+		s.qualify = p.expression()
 	}
 	return &query{at: at, single: s}
 }
@@ -164,8 +185,14 @@ func (p *parser) selectItem() selectItem {
 	return item
 }
 
-func (p *parser) orderItem() orderItem {
-	item := orderItem{value: p.expression()}
+func (p *parser) orderItem() orderItem { return p.orderItemOf(false) }
+
+// orderItemOf parses one, or else the direction after ALL.
+func (p *parser) orderItemOf(all bool) orderItem {
+	item := orderItem{value: &term{kind: starTerm, at: p.peek().at, spelling: []any{"COLUMNS(*)"}}}
+	if !all {
+		item.value = p.expression()
+	}
 	for _, choices := range [][]string{{"asc", "desc"}, {"nulls"}} {
 		if i := slices.IndexFunc(choices, p.accept); i >= 0 {
 			item.spelled += " " + strings.ToUpper(choices[i])
@@ -257,5 +284,5 @@ func (p *parser) source() *source {
 
 // startsQuery reports whether one begins so many tokens ahead.
 func (p *parser) startsQuery(ahead int) bool {
-	return p.peekAt(ahead).key == "select" || p.peekAt(ahead).key == "with" || p.atValues(ahead)
+	return p.peekAt(ahead).key == "select" || p.peekAt(ahead).key == "with" || p.peekAt(ahead).key == "from" || p.atValues(ahead)
 }

@@ -8,11 +8,12 @@ import (
 
 // A parser descends recursively, and never goes back.
 type parser struct {
-	lexer lexer
-	ahead []token  // those that were looked at and not yet taken
-	tried []string // the keywords and symbols that would have been taken in place of the next token
-	depth int
-	lacks []lack
+	lexer   lexer
+	ahead   []token  // those that were looked at and not yet taken
+	tried   []string // the keywords and symbols that would have been taken in place of the next token
+	depth   int
+	lacks   []lack
+	windows map[string]*windowSpec // of the SELECT, by the lower case of their names
 }
 
 func (p *parser) peek() token { return p.peekAt(0) }
@@ -62,7 +63,6 @@ const (
 var advice = map[string]string{
 	"asof": aboutJoins, "natural": aboutJoins, "positional": aboutJoins,
 	"rename": aboutStars,
-	"over":   "there are no window functions", "window": "there are no window functions", "qualify": "there are no window functions",
 }
 
 // unexpected refuses the next token, and says what could have come there: all that was tried, and some other things.
@@ -118,7 +118,7 @@ func (p *parser) label() token {
 }
 
 // afterList is what may follow a list. As in DuckDB, a comma before it is ignored.
-var afterList = wordSet(") ] } ; from where group having union intersect except order limit offset")
+var afterList = wordSet(") ] } ; from where group having window qualify union intersect except order limit offset")
 
 // list parses one or more items with commas between them.
 func list[T any](p *parser, item func() T) []T {

@@ -38,6 +38,9 @@ func (b *binder) resolved(t term, args ...*term) *term {
 	if t.call != nil {
 		key = fmt.Append(key, *t.call)
 	}
+	if t.window != nil {
+		key = append(key, t.window.form()...)
+	}
 	if t.kind == subqueryTerm || t.kind == listedTerm { // Each differs from all others.
 		key = binary.AppendUvarint(key, uint64(len(b.shapes)))
 	}
@@ -70,10 +73,12 @@ func (r resolver) resolve(t *term) *term {
 		return r.resolveSubquery(t)
 	case t.kind == aggregateTerm && r.having != nil:
 		r.having, r.list = nil, nil
+	case t.kind == windowTerm:
+		return r.resolveWindow(t)
 	case t.kind == lambdaTerm:
 		r.parameters = slices.Concat(r.parameters, t.path)
 	case t.kind == unnestTerm && (r.selecting == nil || t.args[0].hasUnnest || r.parameters != nil):
-		checkOfRow(t, "this place")
+		checkNoUnnest(t, "this place")
 	case t.kind == unnestTerm:
 		t = new(*t)
 		t.block = r.selecting

@@ -57,6 +57,8 @@ type block struct {
 	filters     []*expr.Expr // HAVING
 	values      []*expr.Expr
 	unnesting   unnesting // of the rows, as against the groups
+	windowing   windowing
+	qualifies   []*expr.Expr
 }
 
 // block binds a SELECT, whose WHERE may use the columns of outer, unless that is nil.
@@ -79,6 +81,11 @@ func (b *binder) block(q *query, env environment, outer *scope) *block {
 		having := r.resolve(s.having)
 		checkOfRow(having, "HAVING")
 		k.filters = b.condition(having, k.grouping).Conjuncts()
+	}
+	if s.qualify != nil {
+		qualify := k.resolve(s.qualify)
+		checkNoUnnest(qualify, "QUALIFY")
+		k.qualifies = b.condition(qualify, k.grouping).Conjuncts()
 	}
 	for _, t := range k.list.values {
 		value := b.typed(t, k.grouping)
@@ -186,7 +193,7 @@ func (k *block) bindGroups(order []orderItem) {
 	}
 	grouped := k.selection.having != nil || k.selection.sets != nil || slices.ContainsFunc(order, func(item orderItem) bool { return item.value.hasAggregates })
 	for _, t := range k.list.values {
-		if grouped = grouped || t.hasAggregates; !k.selection.groupByAll || !t.hasColumn {
+		if grouped = grouped || t.hasAggregates; !k.selection.groupByAll || !t.hasColumn || t.hasWindow {
 			continue
 		}
 		if groups = append(groups, t); t.hasAggregates {
@@ -201,7 +208,9 @@ func (k *block) bindGroups(order []orderItem) {
 		if g.columns[t.shape] != nil {
 			continue
 		}
-		g.places[t.shape] = len(g.groups)
+		if g.places[t.shape] = len(g.groups); t.hasWindow {
+			checkOfRow(t, "GROUP BY")
+		}
 		value := k.groupBy(t.at, g, k.typed(t, nil))
 		if key := g.groupsOut[len(g.groups)-1]; hasSets && value != key { // The spelling that stands for a key is NULL with it.
 			value = choice(t.at, call(t.at, expr.OpIsNull, key), expr.NullValue(), value)
@@ -256,7 +265,8 @@ func (k *block) resolveOrder(t *term, plain map[string][]int) *term {
 // finish puts the block together, with the ORDER BY and the LIMIT of its query.
 func (k *block) finish(q *query) relation {
 	all := k.project(k.input, k.values)
-	keys := k.sortKeys(q.order, all)
+	q = q.withoutAll(len(k.values))
+	keys, distinctOn := k.sortKeys(q.order, all), k.sortKeys(k.selection.distinctOn, all)
 	all.Input = k.stage.onto(k.input) // Only now are all subqueries and calls known.
 	last := &k.unnesting
 	if g := k.grouping; g != nil {
@@ -267,10 +277,15 @@ func (k *block) finish(q *query) relation {
 		}
 		all.Input = filtered(g.after.onto(all.Input), k.filters)
 	}
-	all.Input = last.onto(all.Input)
+	all.Input = last.onto(filtered(k.windowing.onto(all.Input), k.qualifies))
 	var node Node = all
 	if k.selection.distinct {
 		node = k.distinct(all)
+	} else if distinctOn != nil {
+		node = k.firstOfEach(q.at, all, distinctOn, sortKeys(q.order, keys))
+	}
+	if k.windowing.late != nil || distinctOn != nil {
+		node = &Shared{node, k.selection.items[0].value.at + 1} // No place is 0.
 	}
 	if node = sorted(node, q, keys); len(all.Out) > len(k.values) {
 		node = k.project(node, all.Out[:len(k.values)])
@@ -306,7 +321,7 @@ func (k *block) sortKeys(order []orderItem, all *Project) (keys []*expr.Expr) {
 	}
 	var follows func(*term) bool // from what is selected
 	follows = func(t *term) bool {
-		isLeaf := t.kind == columnTerm || t.kind == aggregateTerm || t.kind == subqueryTerm || t.kind == groupingTerm || t.kind == unnestTerm
+		isLeaf := t.kind == columnTerm || t.kind == aggregateTerm || t.kind == subqueryTerm || t.kind == groupingTerm || t.kind == unnestTerm || t.kind == windowTerm
 		return selected.columns[t.shape] != nil || !isLeaf && !slices.ContainsFunc(t.args, func(arg *term) bool { return !follows(arg) })
 	}
 	for _, item := range order {
@@ -314,7 +329,7 @@ func (k *block) sortKeys(order []orderItem, all *Project) (keys []*expr.Expr) {
 		key := selected.columns[t.shape]
 		switch {
 		case key != nil:
-		case k.selection.groupByAll && t.hasColumn, k.selection.distinct && !follows(t):
+		case k.selection.groupByAll && t.hasColumn && !t.hasWindow, k.selection.distinct && !follows(t):
 			refuse(t.at, "with DISTINCT or GROUP BY ALL, this must be selected to be in ORDER BY")
 		case k.selection.distinct:
 			key = k.typed(t, selected)

@@ -24,6 +24,7 @@ func (b *binder) combine(q *query, env environment) relation {
 		values[n] = slices.Clone(r.node.Columns())
 	}
 	names := parts[0].names
+	q = q.withoutAll(len(names))
 	for i := range names {
 		all.Out = append(all.Out, b.newColumn(uniteColumn(q, values, i)))
 	}

@@ -52,6 +52,8 @@ func (s *speller) query(q *query) {
 func (s *speller) selection(q *selection) {
 	if s.write("SELECT "); q.distinct {
 		s.write("DISTINCT ")
+	} else if q.distinctOn != nil {
+		s.write("DISTINCT ON (", mapped(q.distinctOn, func(item orderItem) *term { return item.value }), ") ")
 	}
 	for i, item := range q.items {
 		if s.write(before(i, "", ", "), item.value); item.alias != "" {
@@ -74,6 +76,9 @@ func (s *speller) selection(q *selection) {
 	}
 	if q.having != nil {
 		s.write(" HAVING ", q.having)
+	}
+	if q.qualify != nil {
+		s.write(" QUALIFY ", q.qualify)
 	}
 }
 

@@ -101,7 +101,7 @@ func (c *correlated) borrow(t *term) {
 // decorrelate puts a block together without the conditions that read the outer query. Its keys become further groups,
 // so the groups of all outer rows are found at once.
 func (k *block) decorrelate(s *subquery, t *term) {
-	q, g := t.query, k.grouping
+	q, g := t.query.withoutAll(len(k.values)), k.grouping
 	s.first, s.selects, s.borrowed = q.limit != nil && t.text == scalarSubquery, k.values, k.borrowed
 	if q.limit != nil && (*q.limit == 0 || q.offset > 0 || t.text == inSubquery || s.first && *q.limit > 1) {
 		refuse(q.limitAt, "a subquery that uses the query around it can have only LIMIT 1, and none after IN")
@@ -112,8 +112,8 @@ func (k *block) decorrelate(s *subquery, t *term) {
 		checkOrdered(item.value.at, key)
 		s.order = append(s.order, expr.SortKey{Value: InTermsOf(key, all.Out, all.Values), Descending: item.descending, NullsFirst: item.nullsFirst})
 	}
-	if g != nil && g.unnesting.Lists != nil {
-		refuse(s.at, "a subquery that uses the query around it cannot unnest its groups")
+	if g != nil && g.unnesting.Lists != nil || k.windowing.late != nil || k.selection.qualify != nil || k.selection.distinctOn != nil {
+		refuse(s.at, "a subquery that uses the query around it cannot have a window or DISTINCT ON, or unnest its groups: do that in a WITH table, and select from that")
 	}
 	s.rows = k.unnesting.onto(k.stage.onto(k.input))
 	own := ownersOf(s.rows)

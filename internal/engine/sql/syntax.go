@@ -25,15 +25,16 @@ type withTable struct {
 	query   *query
 }
 
-// A selection is the clauses from SELECT to HAVING.
+// A selection is the clauses from SELECT to QUALIFY.
 type selection struct {
-	distinct      bool
-	items         []selectItem
-	from          []*source
-	where, having *term
-	groups        []*term
-	groupByAll    bool
-	sets          []groupingSet // nil if there is one, of all groups
+	distinct               bool
+	items                  []selectItem
+	from                   []*source
+	where, having, qualify *term
+	distinctOn             []orderItem
+	groups                 []*term
+	groupByAll             bool
+	sets                   []groupingSet // nil if there is one, of all groups
 }
 
 type selectItem struct {
@@ -109,6 +110,7 @@ const (
 	parameterTerm                 // what the name of one is resolved to: text counts back from the innermost
 	namedTerm                     // text := its argument
 	unnestTerm                    // in a SELECT. text is empty, or recursively
+	windowTerm                    // text, call and window
 	outerTerm                     // what a name is resolved to that a lateral borrows: value
 	listedTerm                    // what a subqueryTerm is resolved to that reads only lists
 	literalTerm                   // only in a filter: text, of the type that is spelled
@@ -121,6 +123,7 @@ const notLike, notILike, isNotNull, notDistinct expr.Op = "not like", "not ilike
 type term struct {
 	kind    termKind
 	call    *aggregateCall
+	window  *windowCall
 	at      int
 	text    string
 	spelled string // an interval or a cast's type, as it is in the name of a column
@@ -135,12 +138,13 @@ type term struct {
 	hasAggregates bool
 	hasSubquery   bool
 	hasUnnest     bool
+	hasWindow     bool
 	inFilter      bool
 
 	// These are set once its names are resolved.
 	value     *expr.Expr
 	subquery  *subquery
-	block     *block // of an unnest
+	block     *block // of an unnest or a window
 	shape     int    // the same for equal terms
 	hasColumn bool   // outside of aggregates
 	hasAlias  bool
@@ -149,9 +153,9 @@ type term struct {
 // over returns t with the given arguments, unless that is too deep.
 func (t term) over(args ...*term) *term {
 	t.args, t.below, t.depth, t.hasAggregates = args, 0, 0, t.kind == aggregateTerm || t.kind == groupingTerm
-	t.hasSubquery, t.hasUnnest = t.kind == subqueryTerm, t.kind == unnestTerm
+	t.hasSubquery, t.hasUnnest, t.hasWindow = t.kind == subqueryTerm, t.kind == unnestTerm, t.kind == windowTerm
 	for _, arg := range args {
-		t.hasSubquery, t.hasUnnest = t.hasSubquery || arg.hasSubquery, t.hasUnnest || arg.hasUnnest
+		t.hasSubquery, t.hasUnnest, t.hasWindow = t.hasSubquery || arg.hasSubquery, t.hasUnnest || arg.hasUnnest, t.hasWindow || arg.hasWindow
 		t.hasAggregates, t.inFilter = t.hasAggregates || arg.hasAggregates, arg.inFilter
 		t.below, t.depth = t.below+arg.below+1, max(t.depth, arg.depth+1)
 	}
@@ -177,6 +181,13 @@ func (t term) comparison() expr.Op { return cmp.Or(expr.Op(t.spelled), expr.OpEq
 
 // checkOfRow refuses a term that does not have one value for each row that its SELECT reads.
 func checkOfRow(t *term, where string) {
+	if t.hasWindow {
+		refuse(t.at, "a window function cannot be in %s: use QUALIFY, or compute it in a subquery", where)
+	}
+	checkNoUnnest(t, where)
+}
+
+func checkNoUnnest(t *term, where string) {
 	if t.hasUnnest {
 		refuse(t.at, "unnest cannot be in %s: put it in FROM, as in FROM t, unnest(t.list) AS u(element)", where)
 	}

@@ -13,7 +13,7 @@ type Query struct {
 	Names []string // of Root's columns. One that is taken has a suffix, as in a file that DuckDB writes
 }
 
-// A Node is a *Scan, *Values, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit, *UnionAll or *Unnest.
+// A Node is a *Scan, *Values, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit, *UnionAll, *Unnest, *Window or *Shared.
 // Each use of a WITH table has its own copy. Only the rows of a subquery may be in a tree twice, and no node has their columns twice.
 type Node interface {
 	// Columns returns those of its rows, each as an expr.Column. A column's number is its own in the whole query,
@@ -131,6 +131,23 @@ type Unnest struct {
 	// Outer says that a row without elements is given once, with NULLs.
 	Outer bool
 }
+
+// Window gives each row with the result of each call.
+type Window struct {
+	Input Node
+	expr.Window
+	Out []*expr.Expr
+}
+
+// Shared gives the rows of its input, which must be the same in all copies of one place in the text.
+// A window decides its ties by the columns that are read, and those could differ.
+type Shared struct {
+	Input Node
+	At    int
+}
+
+func (n *Window) Columns() []*expr.Expr { return slices.Concat(n.Input.Columns(), n.Out) }
+func (n *Shared) Columns() []*expr.Expr { return n.Input.Columns() }
 
 func (n *Unnest) Columns() []*expr.Expr {
 	all := slices.Concat(n.Input.Columns(), n.Out)

@@ -79,6 +79,8 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 		refuse(t.at, "an aggregate can be only in SELECT, HAVING and ORDER BY, and not within another")
 	case t.kind == groupingTerm && (g == nil || g.columns[t.shape] == nil):
 		return b.groupingBits(t, g)
+	case t.kind == windowTerm && (g == nil || g.columns[t.shape] == nil):
+		return b.windowValue(t, g)
 	case g == nil:
 	case g.columns[t.shape] != nil:
 		return g.columns[t.shape]

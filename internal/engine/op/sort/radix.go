@@ -9,9 +9,9 @@ import (
 	"lockstep/internal/engine/expr"
 )
 
-// A sorter is a stable radix sort that begins with the highest bits. It moves 8 bytes of each key along
+// A Sorter is a stable radix sort that begins with the highest bits. It moves 8 bytes of each key along
 // with its row, and goes back to the keys only for rows that agree in those.
-type sorter struct {
+type Sorter struct {
 	keys           *expr.Keys
 	entries, spare []entry
 	rows           []int32
@@ -31,8 +31,8 @@ const (
 	mostPasses = 32
 )
 
-// first returns the rows of the limit least keys, in order. They are valid until the next call.
-func (s *sorter) first(keys *expr.Keys, limit int) []int32 {
+// First returns the rows of the limit least keys, in order. They are valid until the next call.
+func (s *Sorter) First(keys *expr.Keys, limit int) []int32 {
 	s.keys = keys
 	entries := mem.Resize(&s.entries, keys.Len())
 	for row := range entries {
@@ -47,7 +47,7 @@ func (s *sorter) first(keys *expr.Keys, limit int) []int32 {
 }
 
 // sort puts the limit least of some entries first, in order. Their keys agree in depth bytes, and go on beyond those.
-func (s *sorter) sort(entries, spare []entry, limit, depth, passes int) {
+func (s *Sorter) sort(entries, spare []entry, limit, depth, passes int) {
 	if len(entries) <= fewEntries {
 		s.insert(entries, depth)
 		return
@@ -97,7 +97,7 @@ func differingBits(entries []entry) (differing uint64) {
 	return differing
 }
 
-func (s *sorter) insert(entries []entry, depth int) {
+func (s *Sorter) insert(entries []entry, depth int) {
 	for i := 1; i < len(entries); i++ {
 		e, at := entries[i], i
 		for ; at > 0 && (entries[at-1].head > e.head || entries[at-1].head == e.head && s.compare(entries[at-1], e, depth) > 0); at-- {
@@ -107,6 +107,6 @@ func (s *sorter) insert(entries []entry, depth int) {
 	}
 }
 
-func (s *sorter) compare(a, b entry, depth int) int {
+func (s *Sorter) compare(a, b entry, depth int) int {
 	return bytes.Compare(s.keys.At(int(a.row))[depth:], s.keys.At(int(b.row))[depth:])
 }

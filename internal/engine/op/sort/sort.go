@@ -71,7 +71,7 @@ type pile struct {
 	rows  *columnar.RowStore
 	keys  expr.Keys
 
-	sorter  sorter
+	sorter  Sorter
 	scratch *columnar.Batch
 	kept    columnar.Batch
 }
@@ -90,7 +90,7 @@ func (p *pile) Take(in op.Batch, rows []int32) error {
 
 // drain gives at most the first limit rows, in order, and empties the pile.
 func (p *pile) drain(limit int, give func(*columnar.Batch) error) error {
-	for rest := p.sorter.first(&p.keys, limit); len(rest) > 0; {
+	for rest := p.sorter.First(&p.keys, limit); len(rest) > 0; {
 		n := min(len(rest), max(p.sizes.BatchRows, 1))
 		for n > 1 && p.rows.SizeOf(rest[:n]) > p.sizes.BatchBytes {
 			n /= 2

@@ -123,7 +123,7 @@ func (t *topper) size() int { return t.rows.Size() + t.keys.Size() + sorterBytes
 func (t *topper) isFull() bool { return t.size() > t.room/3 }
 
 func (t *topper) cut() error {
-	best := t.sorter.first(&t.keys, t.limit)
+	best := t.sorter.First(&t.keys, t.limit)
 	t.scratch.Reset()
 	t.rows.Gather(t.scratch.Columns, best)
 	t.other.Reset()
