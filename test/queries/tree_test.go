@@ -49,13 +49,13 @@ func sqlOf(node sql.Node) string {
 	case *sql.Shared:
 		return sqlOf(n.Input)
 	case *sql.Window:
-		values := []string{"*"}
+		values := valuesOf(n.Input.Columns())
 		for _, c := range n.Calls {
 			values = append(values, windowOf(&n.Window, c, n.Input.Columns()))
 		}
 		return as("SELECT " + commas(values) + from(n.Input))
 	case *sql.Unnest:
-		values, lists := []string{"*"}, valuesOf(n.Lists)
+		values, lists := []string{commas(valuesOf(n.Input.Columns()))}, valuesOf(n.Lists)
 		if n.Outer {
 			values = append(values, fmt.Sprintf("unnest(if(len(%s) > 0, %[1]s, [NULL]))", lists[0]))
 		}

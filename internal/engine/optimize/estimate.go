@@ -183,7 +183,9 @@ func (o *optimizer) chooseSampled(n *node) {
 			want(n.conditions...)
 		}
 		_, keys := n.together()
-		want(keys...)
+		if want(keys...); n.op == windowing {
+			want(n.window.Partition...)
+		}
 		for _, c := range n.conditions {
 			if c.Op == expr.OpEqual { // It may yet become a key.
 				want(c)
