@@ -100,7 +100,7 @@ func (r *RowStore) Append(b *Batch) error {
 		src := &b.Columns[c.source]
 		sizes[column] += src.VariableBytes() + src.Slots()*(c.leaf.Width+(int(c.bits)+7)/8)
 	}
-	r.makeRoom(sizes)
+	r.makeRoom(rows, sizes)
 	err := r.packer.Pack(r.Layout, r.packed.Columns, b)
 	r.rows += rows
 	r.addSlack()
@@ -114,7 +114,7 @@ func (r *RowStore) AppendPacked(b *Batch) error {
 	for i := range mem.Resize(&r.sizes, len(r.leaves)) {
 		r.sizes[i] = len(b.Columns[i].Data)
 	}
-	r.makeRoom(r.sizes)
+	r.makeRoom(b.Rows(), r.sizes)
 	for i := range r.packed.Columns {
 		r.packed.Columns[i].AppendSlots(&b.Columns[i], 0, b.Columns[i].Slots())
 	}
@@ -127,13 +127,18 @@ func (r *RowStore) AppendPacked(b *Batch) error {
 	return nil
 }
 
-// makeRoom is called before each column gets about so many more bytes of values.
-func (r *RowStore) makeRoom(sizes []int) {
+// makeRoom is called before some rows come, with about so many bytes of values for each column.
+func (r *RowStore) makeRoom(rows int, sizes []int) {
 	columns, all := r.packed.Columns, 0
 	for _, size := range sizes {
 		all += size
 	}
 	if r.shares == nil && all > 0 && r.limit > 0 {
+		// Packed rows may be far smaller than was expected, and room that is never touched still puts off the collector.
+		const fairRows, margin, ample = 64, 1.125, 4
+		if rows >= fairRows && r.room < r.limit/ample {
+			r.room = min(r.room, int(margin*float64(all)/float64(rows)*float64(r.expected)))
+		}
 		for i, size := range sizes {
 			c, share := &columns[i], float64(size)/float64(all)
 			r.shares = append(r.shares, share)
@@ -171,10 +176,10 @@ func (r *RowStore) addSlack() {
 // check reports whether the records from some row on can be read.
 func (r *RowStore) check(first int) bool {
 	records := r.records()
-	s := stretch{data: records.Data}
-	var ends [stretchRows]int
+	s := recordRun{data: records.Data}
+	var ends [runRows]int
 	for ; first < r.rows; first += s.n {
-		s.n = min(stretchRows, r.rows-first)
+		s.n = min(runRows, r.rows-first)
 		for i := range s.n {
 			if s.starts[i], ends[i] = (first+i)*r.head, (first+i+1)*r.head; r.record.Width == 0 {
 				s.starts[i], ends[i] = records.Offsets[first+i], records.Offsets[first+i+1]
@@ -197,14 +202,14 @@ func (r *RowStore) check(first int) bool {
 
 // GatherPacked appends the given rows, which may repeat, to the first columns of dst, which are those of a packed batch.
 func (r *RowStore) GatherPacked(dst []Column, rows []int32) {
-	var s stretch
+	var s recordRun
 	for i := range r.packed.Columns {
 		src := &r.packed.Columns[i]
 		if src.Leaf != r.record {
 			dst[i].Gather(src, rows)
 			continue
 		}
-		for some := range slices.Chunk(rows, stretchRows) {
+		for some := range slices.Chunk(rows, runRows) {
 			r.fetch(&s, some)
 			dst[i].GatherValues(src, some)
 		}
@@ -213,11 +218,16 @@ func (r *RowStore) GatherPacked(dst []Column, rows []int32) {
 
 // Gather appends the given rows, which may repeat, to the first columns of dst: one for each that the store gives.
 func (r *RowStore) Gather(dst []Column, rows []int32) {
+	for _, column := range r.given {
+		if column != unwanted {
+			dst[column].Flatten()
+		}
+	}
 	r.gatherFlat(func(column int) *Column { return &dst[column] }, rows)
 	r.gatherRepeated(dst, rows)
 }
 
-// gatherFlat is Gather for the columns that are not repeated.
+// gatherFlat is Gather for the columns that are not repeated. Each is flat, or a vector over a copy of its cell's list.
 func (r *RowStore) gatherFlat(dst func(column int) *Column, rows []int32) {
 	cells := 0 // up to the last that is taken from the records
 	for i, column := range r.given {
@@ -226,13 +236,12 @@ func (r *RowStore) gatherFlat(dst func(column int) *Column, rows []int32) {
 		case c.kind == apartCell:
 			dst(column).Gather(&r.packed.Columns[c.at], rows)
 		default:
-			dst(column).Flatten()
 			cells = i + 1
 		}
 	}
-	var s stretch
+	var s recordRun
 	for ; len(rows) > 0 && cells > 0; rows = rows[s.n:] {
-		r.fetch(&s, rows[:min(len(rows), stretchRows)])
+		r.fetch(&s, rows[:min(len(rows), runRows)])
 		for i, column := range r.given[:cells] {
 			switch c := &r.cells[i]; {
 			case c.kind == apartCell:
@@ -254,7 +263,7 @@ func (r *RowStore) gatherRepeated(dst []Column, rows []int32) {
 }
 
 // fetch makes s the records of some rows, and has them brought to the cache.
-func (r *RowStore) fetch(s *stretch, rows []int32) {
+func (r *RowStore) fetch(s *recordRun, rows []int32) {
 	records, head := r.records(), r.head
 	s.data, s.n = records.Data, len(rows)
 	starts, cursors := s.starts[:len(rows)], s.cursors[:len(rows)]
