@@ -132,6 +132,9 @@ func (j judge) compare(q queries.Query) (string, error) {
 var outside = regexp.MustCompile(`a whole row|belongs to an outer query|two tables are called|USER is not supported|must be selected|after (UNION|INTERSECT|EXCEPT)|only in equalities|no common type|a cast from|not supported for|has no member`)
 
 func isOutside(q queries.Query, refusal error) bool {
+	if strings.Contains(refusal.Error(), "the limit of 256 tables") { // WITH tables that use each other can multiply that far.
+		return strings.HasPrefix(q.Text, "WITH") && strings.Count(q.Text, "FROM") > 32
+	}
 	return q.Careless && outside.MatchString(refusal.Error())
 }
 

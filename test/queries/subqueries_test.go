@@ -51,6 +51,7 @@ func TestASubqueryStandsForAValue(t *testing.T) {
 		SELECT a, (SELECT s FROM t WHERE t.k = u.k ORDER BY b LIMIT 1), (SELECT s FROM t ORDER BY b DESC LIMIT 1) FROM u
 		SELECT a, (SELECT sum(a) FROM t WHERE t.k = u.k GROUP BY a // 6 ORDER BY count(*), 1 DESC LIMIT 1) FROM u
 		SELECT a FROM t WHERE a = (SELECT max(a) FROM t x WHERE x.k = t.k)
+		SELECT a FROM t WHERE b > 12 AND a = (SELECT max(a) FROM t x WHERE x.k = t.k)
 		SELECT a FROM t WHERE (SELECT count(*) FROM u WHERE (u.k = t.k AND u.a > 3) OR (u.k = t.k AND u.a < 1)) = 0
 		SELECT k, sum(a), (SELECT e FROM v WHERE v.k = t.k) FROM t GROUP BY k HAVING sum(a) > (SELECT sum(a) / 5 FROM t)
 		SELECT sum((SELECT max(e) + 1 FROM v WHERE v.k = t.k)), (SELECT min(a) FROM u) FROM t WHERE a > 99

@@ -77,7 +77,7 @@ func thinned(schema *columnar.Schema, batches []*columnar.Batch) *columnar.Batch
 	const mostRows, mostCells, mostBytes = 4096, 1 << 16, 1 << 20
 	sample := columnar.NewBatch(schema)
 	for _, b := range batches {
-		wanted := min(mostRows, mostCells/len(schema.Leaves), mostBytes*b.Rows()/(b.Size()+1)) / len(batches)
+		wanted := min(mostRows, mostCells/max(len(schema.Leaves), 1), mostBytes*b.Rows()/(b.Size()+1)) / len(batches)
 		rows := make([]int32, min(wanted, b.Rows()))
 		for i := range rows {
 			rows[i] = int32(i * b.Rows() / len(rows))
