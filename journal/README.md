@@ -128,6 +128,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [speed-of-functions](speed-of-functions.md): an automaton answers whether a pattern matches, and logarithms have their own kernels for their rounding.
 - [aggregates-without-order](aggregates-without-order.md): rows become records that sort, variances come from exact sums, and a quantile of a huge group takes two passes.
 - [subqueries-are-joins](subqueries-are-joins.md): subqueries, set operations and grouping sets are rewritten as joins and groupings, so the workers need no operator for them.
+- [nested-data](nested-data.md): a subquery over a row's own list becomes lambdas, and takes no join.
+- [windows](windows.md): a partition that is too large is cut into segments, which borrow summaries of each other.
 - [sql-sums-of-floats](sql-sums-of-floats.md): two fixed bins give the same bits in any order, for twice the time of plain addition.
 - [groups](groups.md): a table that finds a group by its hash and compares afterwards, and why combining shrinks but never stops.
 - [sorting](sorting.md): places that stay even between samples, for hot keys and long ones too.

@@ -24,12 +24,13 @@ func (w *worker) summarize() error {
 		if err != nil {
 			return lockstep.Fatal(err)
 		}
-		for n := 0; len(cuts) > 1; cuts = cuts[n:] {
+		for len(cuts) > 1 {
 			rows := mem.Resize(&w.tied, min(len(cuts)-1, keyRows))
 			for i := range rows {
 				rows[i] = w.rows[cuts[i]]
 			}
-			for n = len(rows); n > 1 && w.held.SizeOf(rows[:n]) > w.sizes.BatchBytes; {
+			n := len(rows)
+			for n > 1 && w.held.SizeOf(rows[:n]) > w.sizes.BatchBytes {
 				n /= 2
 			}
 			if err := w.fillSummaries(rows[:n], cuts[:n+1], reaches, end); err != nil {
@@ -38,6 +39,7 @@ func (w *worker) summarize() error {
 			if err := w.give(); err != nil {
 				return err
 			}
+			cuts = cuts[n:]
 		}
 	}
 	return nil

@@ -1,0 +1,39 @@
+# A window borrows summaries of the rest of its partition
+
+**Problem.** 15 of TPC-DS's queries, and any "best call for each sample" or "distance to the last variant", need windows.
+The usual way to distribute one is to send each partition to one worker. But a genome has 24 partitions, `OVER (ORDER BY x)` has one, and a worker may have 2 GiB.
+And any copy of a morsel must give the same rows, so `row_number` cannot go by which row arrived first.
+
+## The decision
+
+A window is a streaming operator after the existing sort of a bucket. So spilling, second copies and deaths need nothing new. `flow/window.go` chooses one of three plans:
+
+| Case | Plan |
+|---|---|
+| All calls are aggregates of whole partitions, and there are over 65,536 rows | A grouping, joined back to the rows. No sort, and a median takes its two passes as usual |
+| No partition is heavy | The place of a row is the hash of its partition |
+| One is | The sort's sample cuts the order into segments. A first pass summarizes each. The summaries are broadcast, and a second pass computes the results |
+
+Whether a partition is heavy is counted, and not guessed, by a grouping on a few bits of the hash. That step is skipped if the whole input would be light enough.
+
+**A summary is a row that stands for a run of rows.** It has the run's first row, its length, the groups of peers inside it, and each aggregate's state.
+A segment's first and last partition are cut wherever a row of another segment could have the edge of a frame, or could count to a value. With `lag(x, 2)` that leaves about eight summaries for a segment.
+The second pass puts them before and after the segment's rows, and runs the same code as for a whole partition. So no function has a second, distributed form.
+`lag` and `lead` are `nth_value` of the rows before or after, which also gave them `IGNORE NULLS`.
+
+**Ties** go by all the columns that reach the window, as bytes. Those keys are computed only for rows that do tie. Rows that are still equal cannot be told apart.
+Two uses of one `WITH` table may read different columns, and would then number the rows differently. So they share one computation, as the copies of a `LIMIT` do.
+
+**Frames.** The aggregates got one method, which adds one group's state to another's. The rows between the edges of frames are summed once. Then each frame is a suffix sum up to a pivot plus a running sum from it,
+which takes about three additions whatever its size. Nothing is subtracted, so `min`, exact sums of floats and variances all work in that way. Aggregates that keep all rows are computed for each frame anew.
+`count(DISTINCT x)` is a count of the rows that are first by another window, which is partitioned by `x` too.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| One worker streams a large partition | Its morsel would be the table, which no lifetime holds, and 999 workers would wait |
+| Compute locally, then correct each result by what came before | One sort less. But each function needs its own correction, and `lag` or a frame needs rows and not a number |
+| Number all rows, and rewrite each function as joins and groupings on the number | No new operator, but three to five shuffles for a `rank` |
+| Let a worker read the neighbouring rows from an ordered spool | It needs a new kind of read in the executor, and prefix sums besides |
+| Send each segment its summaries through a union, and not a broadcast | All rows would be spooled once more. It would lift the limit on wide `RANGE` frames, and is the next step if that matters |
