@@ -184,13 +184,17 @@ func (p *Picker) refer(dst *Column, c *pickedColumn, before int) {
 	entries, end := &c.Entries, p.entries
 	p.size += entries.RangeSize(before, end)
 	dst.Reset(dst.Leaf)
-	if c.hasNulls = c.hasNulls || entries.Levels(before, end) != nil; c.hasNulls {
-		gatherFixed(dst.extendDef(len(p.indexes)), entries.Def, p.indexes)
-	}
+	c.hasNulls = c.hasNulls || entries.Levels(before, end) != nil
 	if list := entries.Dictionary; list != nil {
-		gatherFixed(mem.Extend(&dst.Indexes, len(p.indexes)), entries.Indexes, p.indexes)
-		dst.Dictionary = list
+		indexes := mem.Extend(&dst.Indexes, len(p.indexes))
+		gatherFixed(indexes, entries.Indexes, p.indexes)
+		if dst.Dictionary = list; c.hasNulls {
+			gatherFixed(mem.Extend(&dst.Def, len(indexes)), list.Entries.Def, indexes)
+		}
 		return
+	}
+	if c.hasNulls {
+		gatherFixed(dst.extendDef(len(p.indexes)), entries.Def, p.indexes)
 	}
 	added := Column{Leaf: entries.Leaf, Offsets: entries.Offsets[min(before, len(entries.Offsets)):]}
 	c.Longest = max(c.Longest, added.longest())

@@ -1,6 +1,10 @@
 package index
 
-import "sync/atomic"
+import (
+	"iter"
+	"math/bits"
+	"sync/atomic"
+)
 
 // Bitset has a bit for each number, and one for None that is never set.
 // Goroutines may share it.
@@ -13,6 +17,24 @@ func NewBitset(n int) Bitset { return make(Bitset, n/32+1) }
 func (b Bitset) Has(number int32) bool {
 	i := uint32(number + 1)
 	return b[i/32].Load()>>(i%32)&1 != 0
+}
+
+// Clear yields the numbers below n whose bits are not set, without a branch on each bit.
+func (b Bitset) Clear(n int) iter.Seq[int32] { return b.each(n, ^uint32(0)) }
+
+// Each is Clear for those whose bits are set.
+func (b Bitset) Each(n int) iter.Seq[int32] { return b.each(n, 0) }
+
+func (b Bitset) each(n int, flip uint32) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		for i := range b {
+			for word := b[i].Load() ^ flip; word != 0; word &= word - 1 {
+				if number := 32*i + bits.TrailingZeros32(word) - 1; uint(number) < uint(n) && !yield(int32(number)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Set sets the bits of all numbers other than None.

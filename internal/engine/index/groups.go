@@ -103,6 +103,19 @@ func (g *Groups) Most() int {
 // AreSingle reports whether no key has several rows.
 func (g *Groups) AreSingle() bool { return g.starts == nil }
 
+// ByRow replaces some keys, which may be None, with their rows, of which there are n in all. It returns the groups in which
+// each row is its own key. No key may have several.
+func (g *Groups) ByRow(keys []int32, n int) *Groups {
+	for i, key := range keys {
+		keys[i] = g.only(key)
+	}
+	rows := make([]int32, n+1)
+	for i := range rows {
+		rows[i] = int32(i - 1)
+	}
+	return &Groups{rows: rows, inOrder: int32(n)}
+}
+
 // Pairs are matches: each is a place in a list of keys, and a row of that key.
 type Pairs struct{ Places, Rows []int32 }
 

@@ -105,6 +105,12 @@ func (r *Router) Owners(hashes []uint64, owners, room []int32) (doubtful []int32
 	return room[:n]
 }
 
+// Owner is Owners for one hash.
+func (r *Router) Owner(hash uint64) (partition int, isSure bool) {
+	c := ClassOf(hash)
+	return pick(hash, r.partitions), r.filter[int(c>>5)%len(r.filter)]>>(c%32)&1 == 0
+}
+
 // Targets are Count partitions: First, and each Step further, wrapping around.
 type Targets struct{ First, Step, Count int }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/index"
 )
 
@@ -17,13 +17,9 @@ func (w *wave) recall(ctx context.Context) error {
 	if w.last, w.recalled = nil, index.NewBitset(w.distinct.Len()); last == nil {
 		return nil
 	}
-	var known []int32
-	earlier, rows := last.distinct.Find(nil, &w.keys), 0
-	for number, was := range earlier {
-		if was == index.None {
-			continue
-		}
-		known = append(known, int32(number))
+	known, earlier := w.findIn(last)
+	rows := 0
+	for _, was := range earlier {
 		hash, n := last.keys.Hashes[was], int(last.groups.Count(was))
 		w.receipts.finish(hash, lastWave)
 		w.receipts.addRows(hash, rows, n)
@@ -31,22 +27,35 @@ func (w *wave) recall(ctx context.Context) error {
 	}
 	w.recalled.Set(known...)
 	return last.groups.Match(earlier, 0, new(index.Pairs), func(p index.Pairs) error {
-		if w.answerOf = append(w.answerOf, p.Places...); !w.needsRows() {
+		for _, place := range p.Places {
+			w.answerOf = append(w.answerOf, known[place])
+		}
+		if !w.needsRows() {
 			return nil
 		}
 		most := w.page/(last.answers.Widest+1) + 1
 		for rows := range slices.Chunk(p.Rows, most) {
 			w.batch.Reset()
 			last.answers.Rows.GatherPacked(w.batch.Columns, rows)
-			for range rows {
-				columnar.AppendValue(&w.batch.Columns[len(w.batch.Columns)-1], int32(0))
-			}
+			mem.Extend(&w.batch.Columns[len(w.batch.Columns)-1].Data, len(rows)*stepBytes)
 			if err := w.appendBatch(ctx); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// findIn returns the numbers of the keys that another wave has too: here, and there.
+func (w *wave) findIn(last *wave) (known, earlier []int32) {
+	earlier = last.distinct.Find(nil, &w.keys)
+	known = make([]int32, len(earlier)+1)
+	n := 0
+	for number, was := range earlier {
+		known[n], earlier[n] = int32(number), was
+		n += mem.Bit(was != index.None)
+	}
+	return known[:n], earlier[:n]
 }
 
 // forgetUnlessRoom lets go of the last wave if that and a copy of it would not fit beside so many bytes. Its own reservation

@@ -72,12 +72,19 @@ var (
 func (w *wave) prove() error {
 	var due receipt
 	routes, stay := w.Buckets.Set.Routes, w.Morsels[w.number].Stay
-	for number, hash := range w.keys.Hashes {
-		for _, row := range w.groups.Rows(int32(number)) {
-			due.addRows(hash, int(row), 1)
+	hashes := w.keys.Hashes
+	for number := range w.found.Each(len(hashes)) {
+		for _, row := range w.groups.Rows(number) {
+			due.addRows(hashes[number], int(row), 1)
 		}
-		if w.recalled.Has(int32(number)) {
-			due.finish(hash, lastWave)
+	}
+	for number := range w.recalled.Each(len(hashes)) {
+		due.finish(hashes[number], lastWave)
+	}
+	for number := range w.recalled.Clear(len(hashes)) {
+		hash := hashes[number]
+		if partition, isSure := routes.Owner(hash); isSure {
+			due.finish(hash, partition)
 			continue
 		}
 		answering := routes.Answering(hash, stay)

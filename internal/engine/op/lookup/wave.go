@@ -83,19 +83,22 @@ func (w *wave) route(stay int) (streams []*stream) {
 	for i, r := range ranges {
 		asked[i] = make([]int32, 0, len(w.keys.Hashes)*int(r.Rows())/len(w.rangeOf)*9/8+16)
 	}
-	for number, hash := range w.keys.Hashes {
-		if w.recalled.Has(int32(number)) {
+	for number := range w.recalled.Clear(len(w.keys.Hashes)) {
+		hash := w.keys.Hashes[number]
+		if _, isSure := set.Routes.Owner(hash); isSure {
+			to := w.rangeOf[place.BucketOf(hash, len(w.rangeOf))]
+			asked[to], sums[to] = append(asked[to], number), sums[to]+hash
 			continue
 		}
 		within := set.BucketOf(hash)
 		targets, deciders := set.Routes.Hearers(hash, stay)
 		for i := range targets.Count {
 			to := w.rangeOf[set.Routes.Nth(targets, i)*place.Cut+within]
-			asked[to], sums[to] = append(asked[to], int32(number)), sums[to]+hash
+			asked[to], sums[to] = append(asked[to], number), sums[to]+hash
 		}
 		for i := range deciders.Count {
 			if to := w.rangeOf[set.Routes.Nth(deciders, i)*place.Cut+within]; ranges[to].Undecided {
-				bare[to], sums[to] = append(bare[to], int32(number)), sums[to]+hash
+				bare[to], sums[to] = append(bare[to], number), sums[to]+hash
 			}
 		}
 	}

@@ -32,6 +32,9 @@ func (m *Matcher) Answered(in op.Rows, keyOf []int32, found index.Bitset, p *Par
 			keyOf[row] = d.decide(number, found.Has(number))
 		}
 	}
+	if m.lookup.Pairs && p.Groups.AreSingle() { // The groups are in the cache now, and will not be when the rows are read.
+		a.partners = &Partners{Rows: p.Rows, Widest: p.Widest, Groups: p.Groups.ByRow(keyOf, p.Rows.Rows())}
+	}
 	m.add(count, &d)
 	a.marks = sync.OnceValue(a.mark)
 	return a

@@ -154,13 +154,13 @@ func (j *joiner) giveAll(ctx context.Context, b op.Batch, all index.Pairs) error
 		return errEnough
 	}
 	j.count.Given += int64(all.Len())
-	regroups, repeated := j.want.Regroup && j.partners != onlyPadding, all.Len()
-	if regroups {
-		repeated = j.regrouper.regroup(all)
+	regroups, repeated, widest := j.want.Regroup && j.partners != onlyPadding, all.Len(), 0
+	if regroups { // Its rows are then far apart, and dear to measure.
+		repeated, widest = j.regrouper.regroup(all), b.Widest()
 	}
 	for _, part := range []index.Pairs{all.Slice(0, repeated), all.Slice(repeated, all.Len())} {
 		for part.Len() > 0 {
-			n := j.fit(b.Batch, part)
+			n := j.fit(b.Batch, widest, part)
 			if err := j.give(ctx, b, part.Slice(0, n)); err != nil {
 				return err
 			}
@@ -175,8 +175,11 @@ func (j *joiner) giveAll(ctx context.Context, b op.Batch, all index.Pairs) error
 	return nil
 }
 
-// fit returns how many of p make a chunk. Each try shows how many to try next.
-func (j *joiner) fit(b *columnar.Batch, p index.Pairs) int {
+// fit returns how many of p make a chunk. Each try shows how many to try next. widest is b.Widest, or 0 if that is not known.
+func (j *joiner) fit(b *columnar.Batch, widest int, p index.Pairs) int {
+	if widest > 0 && plan.ChunkRows*(widest+j.want.Added+j.partners.Widest) <= j.batchBytes {
+		return min(p.Len(), plan.ChunkRows)
+	}
 	for {
 		n := min(p.Len(), j.chunkRows)
 		own, room := b.SizeOf(p.Places[:n])+n*j.want.Added, j.batchBytes
