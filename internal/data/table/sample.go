@@ -28,7 +28,7 @@ func (t *Table) FirstRows(ctx context.Context, f *DataFile, g parquet.Group, fie
 		return b, nil
 	}
 	o.Fields = fields
-	scan, err := t.ScanText(ctx, f.File, g.First, to, chunkBytes, o)
+	scan, err := t.ScanText(ctx, f.File, nil, g.First, to, chunkBytes, o)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/data/listing"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/text"
+	"lockstep/internal/worker"
 )
 
 // IsText reports whether its files are. Its Rows and their Groups then count positions, which are as many as the rows only by an estimate.
@@ -129,7 +130,7 @@ func (t *Table) keepFirstText(rows int64) {
 
 func (o *Opener) stored(ctx context.Context, f listing.File) (text.Stored, error) {
 	holder, object, err := o.stores.Object(ctx, f)
-	return text.Stored{URL: f.URL, Store: holder, Object: object}, err
+	return text.Stored{URL: f.URL, Store: holder, Object: object, Hints: worker.Hints{}}, err
 }
 
 // conversion returns how the rows of a text file become those that are read. Its parser gives them the table's types, so that only adds partition values.
@@ -148,8 +149,8 @@ func (o *Opener) conversion(f listing.File) (*columnar.Conversion, error) {
 	return whole.Select(o.chosen...).Members(o.Members), nil
 }
 
-// OpenText reads the header of a text file, unless it has lately.
-func (o *Opener) OpenText(ctx context.Context, f listing.File) (_ *text.File, err error) {
+// OpenText reads the header of a text file, unless it has lately. Held may be nil.
+func (o *Opener) OpenText(ctx context.Context, f listing.File, held *Held) (_ *text.File, err error) {
 	known := o.footerOf(f)
 	known.mu.Lock()
 	defer known.mu.Unlock()
@@ -158,7 +159,7 @@ func (o *Opener) OpenText(ctx context.Context, f listing.File) (_ *text.File, er
 	}
 	stored, err := o.stored(ctx, f)
 	if err == nil {
-		known.text, err = text.Open(ctx, stored, f.Text)
+		known.text, err = text.Open(ctx, stored, f.Text, held.orNil())
 	}
 	return known.text, err
 }
@@ -172,9 +173,9 @@ type TextScan struct {
 	options    parquet.ReadOptions
 }
 
-// ScanText begins one, whose readers have about so many bytes of text each.
-func (o *Opener) ScanText(ctx context.Context, f listing.File, from, to int64, chunkBytes int, options parquet.ReadOptions) (*TextScan, error) {
-	file, err := o.OpenText(ctx, f)
+// ScanText begins one, whose readers have about so many bytes of text each. Held may be nil.
+func (o *Opener) ScanText(ctx context.Context, f listing.File, held *Held, from, to int64, chunkBytes int, options parquet.ReadOptions) (*TextScan, error) {
+	file, err := o.OpenText(ctx, f, held)
 	if err != nil {
 		return nil, err
 	}
@@ -184,8 +185,11 @@ func (o *Opener) ScanText(ctx context.Context, f listing.File, from, to int64, c
 	}
 	const rows, bytes, window = 8192, 4 << 20, 16 << 20
 	options.BatchRows, options.BatchBytes = cmp.Or(options.BatchRows, rows), cmp.Or(options.BatchBytes, bytes)
-	scan := file.Scan(ctx, from, to, text.ScanOptions{ChunkBytes: chunkBytes, Window: cmp.Or(options.Window, window), RowBytes: options.RowBytes})
-	return &TextScan{scan, ctx, o.whole, conversion, options}, nil
+	own := text.ScanOptions{ChunkBytes: chunkBytes, Window: cmp.Or(options.Window, window), RowBytes: options.RowBytes, Held: held.orNil()}
+	if held != nil {
+		own.Window = 4 * heldPart
+	}
+	return &TextScan{file.Scan(ctx, from, to, own), ctx, o.whole, conversion, options}, nil
 }
 
 // Next returns the next reader, or text.ErrEnd.

@@ -12,9 +12,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/flate"
-
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/text/inflate"
 )
 
 // A block of bgzip is a gzip member of at most 64 KiB, stored and as text:
@@ -46,12 +45,9 @@ func checkLastBlock(ctx context.Context, s Stored) error {
 
 // bgzip is an unpacker. If damage hides a block from its search for the first, the reader of the range before fails, since it reads on into that block.
 type bgzip struct {
-	in *fetcher
-	// raw has the stored bytes from the offset at on. It is the end of buffer.
-	raw, buffer []byte
-	at          int64
-	seeking     bool
-	blocks      []block
+	rawBytes
+	seeking bool
+	blocks  []block
 }
 
 type block struct {
@@ -61,19 +57,6 @@ type block struct {
 }
 
 func (z *bgzip) reached() int64 { return z.at }
-
-// hold makes raw have at least so many bytes, unless the file ends first.
-func (z *bgzip) hold(n int) error {
-	if len(z.raw) >= n || z.in.at == z.in.Object.Size {
-		return nil
-	}
-	z.buffer = mem.Grow(append(z.buffer[:0], z.raw...), n+largestBlock)
-	read, err := io.ReadAtLeast(z.in, z.buffer[len(z.buffer):cap(z.buffer)], int(min(int64(n-len(z.buffer)), z.in.Object.Size-z.in.at)))
-	z.raw = z.buffer[:len(z.buffer)+read]
-	return err
-}
-
-func (z *bgzip) drop(n int) { z.raw, z.at = z.raw[n:], z.at+int64(n) }
 
 func (z *bgzip) seek() error {
 	err := z.hold(largestBlock + bgzipHeader)
@@ -148,10 +131,10 @@ func (z *bgzip) inflate() error {
 	var running sync.WaitGroup
 	for share := range slices.Chunk(z.blocks, max(len(z.blocks)/runtime.GOMAXPROCS(0), leastShare)) {
 		running.Go(func() {
-			i := inflaters.Get().(*inflater)
-			defer inflaters.Put(i)
+			d := decoders.Get().(*inflate.Decoder)
+			defer decoders.Put(d)
 			for n := range share {
-				share[n].err = i.inflate(&share[n])
+				share[n].err = share[n].inflate(d)
 			}
 		})
 	}
@@ -164,25 +147,16 @@ func (z *bgzip) inflate() error {
 	return nil
 }
 
-type inflater struct {
-	in    bytes.Reader
-	flate io.Reader
-}
+var decoders = sync.Pool{New: func() any { return new(inflate.Decoder) }}
 
-var inflaters = sync.Pool{New: func() any { return &inflater{flate: flate.NewReader(nil)} }}
-
-func (i *inflater) inflate(b *block) error {
-	trailer := b.stored[len(b.stored)-gzipTrailer:]
-	i.in.Reset(b.stored[bgzipHeader : len(b.stored)-gzipTrailer])
-	if err := i.flate.(flate.Resetter).Reset(&i.in, nil); err != nil {
-		return err
-	}
-	if _, err := io.ReadFull(i.flate, b.text); err != nil {
-		return err
+func (b *block) inflate(d *inflate.Decoder) (err error) {
+	in, trailer, at := b.stored[bgzipHeader:len(b.stored)-gzipTrailer], b.stored[len(b.stored)-gzipTrailer:], 0
+	for d.Reset(0); err == nil && !d.Final; {
+		at, err = d.Block(b.text, at, in)
 	}
 	// A length that is too large could hide whole blocks behind this one's text.
-	if _, err := io.ReadFull(i.flate, make([]byte, 1)); !errors.Is(err, io.EOF) || i.in.Len() > 0 || crc32.ChecksumIEEE(b.text) != binary.LittleEndian.Uint32(trailer) {
+	if err == nil && (at < len(b.text) || (d.Bit+7)/8 < len(in) || crc32.ChecksumIEEE(b.text) != binary.LittleEndian.Uint32(trailer)) {
 		return errChecksum
 	}
-	return nil
+	return err
 }

@@ -2,11 +2,13 @@ package text
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"lockstep/internal/data/text/texttest"
@@ -120,6 +122,49 @@ func TestTheRangesOfAGzipFileInOrderInflateItOnce(t *testing.T) {
 	holder.read.Store(0)
 	if rows := must(table.rows(8)); len(rows) != 250_000 || holder.read.Load() > int64(len(holder.data))*3/2 {
 		t.Errorf("%d rows took %d bytes of %d", len(rows), holder.read.Load(), len(holder.data))
+	}
+}
+
+// hints are a job's, by name.
+type hints struct{ sync.Map }
+
+func (h *hints) Put(_ context.Context, _, name string, data []byte) { h.Store(name, data) }
+
+func (h *hints) Get(_ context.Context, _, name string) []byte {
+	data, _ := h.Load(name)
+	return data.([]byte)
+}
+
+func (h *hints) List(context.Context, string) (names []string) {
+	for name := range h.Range {
+		names = append(names, name.(string))
+	}
+	return names
+}
+
+func TestANewWorkerGoesOnInAGzipFileWhereAnotherHasBeen(t *testing.T) {
+	r, job := rand.New(rand.NewPCG(4, 4)), new(hints)
+	var text []byte
+	for range 300_000 {
+		text = fmt.Appendf(text, "%d\t%d\n", r.Int64(), r.Int64())
+	}
+	table := must(inspect("t.tsv.gz#quote=none", texttest.Gzip(50_000, text)))
+	holder, positions := table.stored[0].Store.(*inMemory), table.Files[0].Positions
+	table.stored[0].Hints = job
+	lastThird := func() (rows []string, read int) {
+		holder.read.Store(0)
+		return must(table.scan(must(table.open(0)), positions*2/3, positions)), int(holder.read.Load())
+	}
+	first := must(table.scan(must(table.open(0)), 0, positions*2/3))
+	rest, read := lastThird()
+	if len(first)+len(rest) != 300_000 || read > len(holder.data)/2 {
+		t.Errorf("%d and %d rows, the latter from %d bytes of %d", len(first), len(rest), read, len(holder.data))
+	}
+	for _, data := range job.Range {
+		data.([]byte)[100]++
+	}
+	if again, _ := lastThird(); !slices.Equal(again, rest) {
+		t.Error("a damaged bookmark gives other rows")
 	}
 }
 

@@ -36,6 +36,9 @@ func (d *delimited) parse(text []byte, rows []extent) (err error) {
 	if d.cells, err = d.splitAll(d.cells[:0], text, rows); err != nil {
 		return err
 	}
+	if at := slices.IndexFunc(rows, func(row extent) bool { return d.Empty == "" && d.isEmpty(row.of(text)) }); at >= 0 {
+		return flawAt(rows[at].from, "the row has only delimiters, as a spreadsheet's empty rows do: %s, or #empty=keep for a row of NULLs", advise("empty=skip"))
+	}
 	for i, c := range d.columns {
 		switch cell := d.cellOf[i]; {
 		case cell < 0:
@@ -54,6 +57,18 @@ func (d *delimited) parse(text []byte, rows []extent) (err error) {
 		}
 	}
 	return nil
+}
+
+const keepEmpty, skipEmpty = "keep", "skip"
+
+// isEmpty reports whether a row has only delimiters.
+func (s *Syntax) isEmpty(row []byte) bool {
+	return len(row) > 0 && row[0] == s.Delimiter && mem.Count(row, s.Delimiter) == len(row)
+}
+
+// isPadding reports whether a line has only spaces, and is too short for a row, or is empty and to be skipped.
+func isPadding(c *cutter, line []byte) bool {
+	return c.Width > 1 && c.Delimiter != ' ' && line[0] == ' ' && mem.Count(line, ' ') == len(line) || c.Empty == skipEmpty && c.isEmpty(line)
 }
 
 func (s *Syntax) isNull(cell []byte) bool { return len(cell) == 0 || string(cell) == s.Null }

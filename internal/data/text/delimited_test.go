@@ -12,7 +12,7 @@ func TestAFileAsPeopleSaveItGivesWhatACleanOneDoes(t *testing.T) {
 	var examples []example
 	for _, text := range []string{
 		"a,b\n1,x\n2,y\n", "a,b\n1,x\n2,y", "\ufeffa,b\r\n1,x\r\n2,y\r\n", "a,b\r1,x\r2,y\r", "a;b\n1;x\n2;y\n", "a\tb\n1\tx\n2\ty\n", "a|b\n1|x\n2|y\n",
-		"\"a\",\"b\"\n\"1\",\"x\"\n2, \"y\" \n", " a , b\n 1,x\n2 ,y\n", "a,b\n1,x,\n2,y,\n", "\n\na,b\n\n1,x\n\r\n2,y\n\n\n", "sep=;\na;b\n1;x\n2;y\n",
+		"\"a\",\"b\"\n\"1\",\"x\"\n2, \"y\" \n", " a , b\n 1,x\n2 ,y\n", "a,b\n1,x,\n2,y,\n", "\n\na,b\n\n1,x\n\r\n2,y\n\n\n", "a,b\n1,x\n  \n2,y\n", "sep=;\na;b\n1;x\n2;y\n",
 		"# made on Monday, by us\n# it's \"new\na,b\n1,x\n2,y\n", "# one, two\na,b\n1,x\n2,y\n", "Report\na,b\n1,x\n2,y\n", "Report,\n,\na,b\n1,x\n2,y\n", "Report,\n\na,b\n1,x\n2,y\n",
 	} {
 		examples = append(examples, example{"t.csv", text, "a:int64 b:string / 1|x / 2|y"})
@@ -27,6 +27,11 @@ func TestWhatIsInDoubtNamesTheOptionThatSettlesIt(t *testing.T) {
 		{"t.csv", "May 5, 2020\na,b,c\n1,2,3\n", "error: add #skip=1"},
 		{"t.tsv", "a\tb\nr\t1\t2\ns\t3\t4\n", "error: add &names="},
 		{"t.tsv#skip=1&names=row,a,b", "a\tb\nr\t1\t2\ns\t3\t4\n", "row:string a:int64 b:int64 / r|1|2 / s|3|4"},
+		{"t.csv", "Who,,What,\na,b,c,d\n1,2,3,4\n", "error: line 1: the header seems to have two rows"},
+		{"t.csv", "a,b\n1,\n,\n", "error: line 3: the row has only delimiters, as a spreadsheet's empty rows do: add #empty=skip"},
+		{"t.csv#empty=skip", "a,b\n1,\n,\n", "a:int64 b:string / 1|~"},
+		{"t.csv#empty=keep", "a,b\n1,\n,\n", "a:int64 b:string / 1|~ / ~|~"},
+		{"t.csv", "a,b\n1,\n,2\n,\n", "a:int64 b:int64 / 1|~ / ~|2 / ~|~"},
 		{"t.csv", "7\n1,2\n3,4\n", "error: add #header=false"},
 		{"t.csv", "a,b\n1,2\n#note\n3,4\n", "error: line 3: the row has 1 of 2 cells: \"#note\". If it is a comment, add #comment=#"},
 		{"t.csv#comment=#", "a,b\n1,2\n#it's \"a,\"note\n3,4\n", "a:int64 b:int64 / 1|2 / 3|4"},

@@ -29,6 +29,10 @@ type trialRow struct {
 
 func (r trialRow) isComment() bool { return strings.HasPrefix(r.cells[0], "#") }
 
+func (r trialRow) blanks() int {
+	return len(r.cells) - len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }))
+}
+
 // filled returns the number of its cells up to the last that is not empty.
 func (r trialRow) filled() int {
 	n := len(r.cells)
@@ -61,7 +65,7 @@ func (c *cutter) try(s Syntax, from int) (*trial, error) {
 		if err != nil {
 			r.cells = append(r.cells, string(line))
 		}
-		if at = next; len(line) == 0 || c.isComment(line) {
+		if at = next; len(bytes.Trim(line, " ")) == 0 || c.isComment(line) {
 			continue
 		}
 		if t.rows = append(t.rows, r); r.isComment() && counted == 0 {
@@ -110,7 +114,7 @@ func (c *cutter) tryDelimiters(o *Options, from int) (best *trial, _ error) {
 	if o.delimiter != nil {
 		delimiters = string(*o.delimiter)
 	}
-	s := Syntax{LineEnd: c.LineEnd, Comment: o.comment, Null: o.null}
+	s := Syntax{LineEnd: c.LineEnd, Comment: o.comment, Null: o.null, Empty: o.empty}
 	for _, s.Delimiter = range []byte(delimiters) {
 		if best != nil && (bytes.IndexByte(c.text[from:], s.Delimiter) < 0 || c.Format == TSV && best.Width > 1) {
 			continue
@@ -178,6 +182,8 @@ func (t *trial) dropPreamble(text []byte) (titled bool, _ error) {
 		case isAlone && next.filled() > 1 && (t.Width > 2 || t.isHeader(next, t.rows[2:])):
 			return false, flawAt(row.at, "the first row has only one value, as a title does. If it is one, %s, and otherwise #skip=0",
 				advise("skip=%d", bytes.Count(text[:row.next], []byte{t.LineEnd})))
+		case row.blanks() >= 2 && row.cells[0] != "" && next.blanks() == 0 && t.isHeader(next, t.rows[2:]):
+			return false, flawAt(row.at, "the header seems to have two rows. To take the second, %s, and otherwise #skip=0", advise("skip=%d", bytes.Count(text[:row.next], []byte{t.LineEnd})))
 		default:
 			return titled, nil
 		}
@@ -242,15 +248,20 @@ func (o *cellObserver) observe(text []byte, rows []extent) (shown *shape, err er
 			rows = rows[1:]
 		}
 	}
+	hasNull := make([]bool, l.Width)
 	for _, row := range rows {
+		isEmpty := l.isEmpty(row.of(text))
 		if o.cells, err = l.splitAll(o.cells[:0], text, []extent{row}); err != nil {
 			return nil, err
 		}
 		for i, cell := range o.cells {
-			if isHead || columns[i] != anyKind { // A column that is empty at first has strings.
+			if hasNull[i] = hasNull[i] || cell.from == cell.to && !isEmpty; isHead || columns[i] != anyKind { // A column that is empty at first has strings.
 				l.see(&columns[i], cell.of(text))
 			}
 		}
+	}
+	if isHead && l.Empty == "" && !slices.Contains(hasNull, false) { // Where each value may be missing, all may be.
+		l.Empty = keepEmpty
 	}
 	if isHead {
 		if err := o.decide(columns); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"sync"
 
 	"lockstep/internal/data/columnar/mem"
 )
@@ -11,8 +12,10 @@ import (
 // A fetcher reads a file's stored bytes from some offset on. From a bucket it asks ahead for those that are sure to be needed.
 type fetcher struct {
 	Stored
-	ctx    context.Context
-	cancel func()
+	// ctx is cancelled when it is closed, and outer is not. It then waits for what is pending.
+	ctx, outer context.Context
+	pending    sync.WaitGroup
+	cancel     func()
 	// at is the offset of the next byte that is read, and asked that of the first that is in no window.
 	at, asked int64
 	// sure is where the bytes end that will be needed. Requests beyond it begin small, and double.
@@ -35,8 +38,8 @@ const (
 )
 
 func newFetcher(ctx context.Context, s Stored, from, sure int64, window int) *fetcher {
-	ctx, cancel := context.WithCancel(ctx)
-	return &fetcher{Stored: s, ctx: ctx, cancel: cancel, at: from, asked: from, sure: sure + smallestRead, beyond: 2 * smallestRead, largest: int64(max(window/2, smallestRead))}
+	own, cancel := context.WithCancel(ctx)
+	return &fetcher{Stored: s, ctx: own, outer: ctx, cancel: cancel, at: from, asked: from, sure: sure + smallestRead, beyond: 2 * smallestRead, largest: int64(max(window/2, smallestRead))}
 }
 
 func (f *fetcher) Read(p []byte) (n int, _ error) {
@@ -80,17 +83,36 @@ func (f *fetcher) readWindow(p []byte) (int, error) {
 func (f *fetcher) ask(bytes int64) {
 	w, offset := &window{data: mem.Get(int(bytes)), ready: make(chan struct{})}, f.asked
 	w.unread, f.windows, f.asked = w.data, append(f.windows, w), offset+bytes
-	go func() {
+	f.pending.Go(func() {
 		defer close(w.ready)
 		w.err = f.Store.ReadAt(f.ctx, f.Object, w.data, offset)
-	}()
+	})
 }
 
 // close ends its requests, and waits for them.
 func (f *fetcher) close() {
 	f.cancel()
-	for _, w := range f.windows {
-		<-w.ready
-	}
-	f.windows = nil
+	f.pending.Wait()
 }
+
+// rawBytes are the stored bytes that an unpacker has fetched and not yet used.
+type rawBytes struct {
+	in *fetcher
+	// raw begins at the offset at. It is the end of buffer.
+	raw, buffer []byte
+	at          int64
+}
+
+// hold makes raw have at least so many bytes, unless the file ends first.
+func (r *rawBytes) hold(n int) error {
+	if len(r.raw) >= n || r.in.at == r.in.Object.Size {
+		return nil
+	}
+	r.buffer = mem.Grow(append(r.buffer[:0], r.raw...), 2*n)
+	room := r.buffer[len(r.buffer):][:min(int64(2*n), r.in.Object.Size-r.in.at)]
+	read, err := io.ReadAtLeast(r.in, room, min(n-len(r.buffer), len(room)))
+	r.raw = r.buffer[:len(r.buffer)+read]
+	return err
+}
+
+func (r *rawBytes) drop(n int) { r.raw, r.at = r.raw[n:], r.at+int64(n) }

@@ -43,14 +43,14 @@ func inspect(name string, files ...[]byte) (testTable, error) {
 	}
 	var t testTable
 	for _, data := range files {
-		t.stored = append(t.stored, Stored{name, &inMemory{data: data}, store.Object{Size: int64(len(data))}})
+		t.stored = append(t.stored, Stored{URL: name, Store: &inMemory{data: data}, Object: store.Object{Size: int64(len(data))}})
 	}
 	t.Table, err = Inspect(context.Background(), t.stored, slices.Repeat([]Format{FormatOf(name)}, len(files)), options)
 	return t, err
 }
 
 func (t testTable) open(file int) (*File, error) {
-	return Open(context.Background(), t.stored[file], t.Files[file].Layout)
+	return Open(context.Background(), t.stored[file], t.Files[file].Layout, nil)
 }
 
 // scan spells the rows of some positions, with all leaves unless some are given.

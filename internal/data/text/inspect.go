@@ -113,7 +113,7 @@ func (t *Table) weigh(ctx context.Context, files []Stored) error {
 	if first < 0 {
 		return nil
 	}
-	f, err := Open(ctx, files[first], t.Files[first].Layout)
+	f, err := Open(ctx, files[first], t.Files[first].Layout, nil)
 	if err != nil {
 		return err
 	}
@@ -219,7 +219,7 @@ func (s *Summary) estimate(c *cutter, rows []extent, whole bool) {
 	}
 	stored := last.stored
 	if s.Packing == Gzip { // One block may be all that was read.
-		stored = c.in.unpacker.(*gunzip).offset()
+		stored = c.in.unpacker.(*gunzip).at
 	}
 	text := float64(last.text) * float64(size) / float64(stored)
 	s.Positions = max(int64((text-float64(s.Header))/s.RowText), s.Positions, size/mostStored+1)

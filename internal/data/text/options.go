@@ -21,13 +21,13 @@ type Options struct {
 	// Declared are more types, of columns that the files need not have.
 	Declared map[string]string
 
-	said             []string
-	delimiter, quote *byte
-	header           *bool
-	skip             *int
-	comment, null    string
-	names            []string
-	dates            Reading
+	said                 []string
+	delimiter, quote     *byte
+	header               *bool
+	skip                 *int
+	comment, null, empty string
+	names                []string
+	dates                Reading
 }
 
 var optionsMark = regexp.MustCompile(`#[a-z]+=[^/]*$`)
@@ -68,6 +68,12 @@ var setters = map[string]func(o *Options, value string) error{
 		lines, err := strconv.Atoi(value)
 		if o.skip = &lines; err != nil || lines < 0 {
 			return errors.New("it must be a number of lines")
+		}
+		return nil
+	},
+	"empty": func(o *Options, value string) error {
+		if o.empty = value; value != keepEmpty && value != skipEmpty {
+			return errors.New("it must be keep or skip")
 		}
 		return nil
 	},

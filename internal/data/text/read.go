@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/store"
 )
 
 // A File is a text file that is ready to be scanned. Goroutines may share it.
@@ -22,14 +23,14 @@ type File struct {
 	marks bookmarks
 }
 
-// Open reads a file's header.
-func Open(ctx context.Context, s Stored, l *Layout) (*File, error) {
+// Open reads a file's header. Held is as in ScanOptions.
+func Open(ctx context.Context, s Stored, l *Layout, held store.Store) (*File, error) {
 	f := &File{Stored: s, Layout: l, grammar: grammars[l.Format]}
 	if l.Names != nil || l.NamesAt < 0 {
 		f.names = f.cellNames(l.Names)
 		return f, nil
 	}
-	c := f.cut(ctx, span{to: l.Body, window: 4 * lastStep})
+	c := f.cut(ctx, span{to: l.Body, window: 4 * lastStep, held: held})
 	defer c.close()
 	err := c.skip(l.NamesAt)
 	if err == nil {
@@ -47,6 +48,8 @@ type ScanOptions struct {
 	ChunkBytes int
 	// Window is the stored bytes to fetch at a time, of which a scan holds two. RowBytes, unless it is zero, bounds a row, as text and in a batch.
 	Window, RowBytes int
+	// Held, if not nil, stands before the store.
+	Held store.Store
 }
 
 // A Scan gives the rows of a range of positions. It is for one goroutine, and must be closed.
@@ -59,7 +62,7 @@ type Scan struct {
 
 // Scan begins one.
 func (f *File) Scan(ctx context.Context, from, to int64, o ScanOptions) *Scan {
-	c := f.cut(ctx, span{f.Offset(from, f.Object.Size), f.Offset(to, f.Object.Size), o.Window})
+	c := f.cut(ctx, span{f.Offset(from, f.Object.Size), f.Offset(to, f.Object.Size), o.Window, o.Held})
 	c.longest = min(cmp.Or(o.RowBytes, LongestRow), LongestRow)
 	return &Scan{ctx: ctx, options: o, cutter: c}
 }

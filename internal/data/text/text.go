@@ -47,11 +47,11 @@ type grammar struct {
 	options string
 }
 
-const ofDelimited = "comment dates delim header names null quote skip"
+const ofDelimited = "comment dates delim empty header names null quote skip"
 
 var grammars = map[Format]grammar{
-	CSV:       {begin: beginDelimited, parser: newDelimited, options: ofDelimited},
-	TSV:       {begin: beginDelimited, parser: newDelimited, options: ofDelimited},
+	CSV:       {begin: beginDelimited, parser: newDelimited, passesOver: isPadding, options: ofDelimited},
+	TSV:       {begin: beginDelimited, parser: newDelimited, passesOver: isPadding, options: ofDelimited},
 	JSONLines: {begin: beginJSON, parser: newObjects, passesOver: func(_ *cutter, line []byte) bool { return isBlank(line) }, options: "dates"},
 	VCF:       {begin: beginVCF, parser: newRecords, isTyped: true},
 	BED:       {begin: beginFeatures, parser: newDelimited, passesOver: isBrowserLine, options: "names"},
@@ -109,6 +109,8 @@ type Syntax struct {
 	LineEnd byte
 	// Quote is zero if there is none. Escape comes before a quote within quotes, and may be that itself.
 	Delimiter, Quote, Escape byte `json:",omitempty"`
+	// Empty is "keep" or "skip" for rows that have only delimiters. Otherwise one fails the job.
+	Empty string `json:",omitempty"`
 	// Runs says that several delimiters together are one.
 	Runs bool `json:",omitempty"`
 	// Comment begins the lines that are no rows, and Null is the cell that is NULL besides the empty one.
@@ -148,6 +150,8 @@ type Stored struct {
 	URL    string
 	Store  store.Store
 	Object store.Object
+	// Hints may be nil.
+	Hints Hints
 }
 
 // An Error says that a file is not valid, or is beyond a limit. Trying again will not help.

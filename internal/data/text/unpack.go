@@ -8,6 +8,8 @@ import (
 	"io"
 
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/text/inflate"
+	"lockstep/store"
 )
 
 // An unpacker turns stored bytes into text. Each byte of text has a place: its own offset if it is plain, and
@@ -29,15 +31,25 @@ type source struct {
 type span struct {
 	from, to int64
 	window   int
+	// held, if not nil, stands before the file's store.
+	held store.Store
+}
+
+func (f *File) storedFor(s span) Stored {
+	stored := f.Stored
+	if s.held != nil {
+		stored.Store = s.held
+	}
+	return stored
 }
 
 func (f *File) open(ctx context.Context, s span) source {
 	if f.Packing == Gzip {
 		return f.openGzip(ctx, s)
 	}
-	in := newFetcher(ctx, f.Stored, s.from, s.to, s.window)
+	in := newFetcher(ctx, f.storedFor(s), s.from, s.to, s.window)
 	if f.Packing == Bgzip {
-		return source{&bgzip{in: in, at: s.from, seeking: s.from > 0}, in}
+		return source{&bgzip{rawBytes: rawBytes{in: in, at: s.from}, seeking: s.from > 0}, in}
 	}
 	return source{plain{in}, in}
 }
@@ -98,7 +110,7 @@ func (f *fetcher) damaged(offset int64, err error) error {
 		return f.err
 	}
 	cause := fmt.Errorf("it is damaged (%w): copy or compress it again", err)
-	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.Is(err, inflate.ErrInput) {
 		cause, offset = errors.New("it is cut short: copy or compress it again"), f.Object.Size
 	}
 	return &Error{f.URL, fmt.Sprintf("byte %d", offset), cause}

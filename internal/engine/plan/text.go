@@ -19,15 +19,15 @@ func Sampled(pieces []Piece) (sampled []Piece) {
 	return sampled
 }
 
-// KeepSequential moves each cut between some neighbouring spans of a table to an edge of its file, if that can only be read from its start.
+// KeepSequential moves each cut between some neighbouring spans of a table to an edge of its file or of them all, if that can only be read from its start.
 func KeepSequential(files []Piece, spans []split.Span) []split.Span {
 	for i := range len(spans) - 1 {
 		cut := max(spans[i].To, spans[i].From)
 		if at := sort.Search(len(files), func(at int) bool { return files[at].To > cut }); at < len(files) && files[at].Text.Sequential() {
-			if f := files[at]; cut-f.From <= f.To-cut {
-				cut = f.From
+			if from, to := max(files[at].From, spans[0].From), min(files[at].To, spans[len(spans)-1].To); cut-from <= to-cut {
+				cut = from
 			} else {
-				cut = f.To
+				cut = to
 			}
 		}
 		spans[i].To, spans[i+1].From = cut, cut

@@ -38,7 +38,7 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 	for number, t := range q.Tables {
 		j.Tables[number], sources = t, append(sources, t.in.Source)
 		if n := find([]*flow.Node{q.Root}, func(n *flow.Node) bool { return n.Scan != nil && n.Scan.Table == number }); n != nil {
-			t.Partial, n.Scan.Files = t.Partial || n.Scan.Members != nil, len(t.Catalog.Files)
+			t.Partial, n.Scan.Files = t.Partial || n.Scan.Members != nil && !t.Estimated, len(t.Catalog.Files)
 		}
 	}
 	j.Reaches, err = WatchInputs(s, sources, q.PartitionBy)

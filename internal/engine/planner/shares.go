@@ -61,7 +61,7 @@ func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 		bytes := int(float64(slice.Rows()) * p.Sides[side].Packed * p.Sides[side].Passing)
 		n = max(min(place.Cut, last-first, bytes/max(leastMorsel, leastPiece*p.partitions())), 1)
 	}
-	return rows.Divide(slice, max(n, p.makers(side, w)), schedule.NearestEdge)
+	return plan.KeepSequential(p.tables[side].Catalog.Files, rows.Divide(slice, max(n, p.makers(side, w)), schedule.NearestEdge))
 }
 
 // wantsSmallWaves reports whether waves are downloaded whole, and one more costs little. Through the store each

@@ -52,7 +52,7 @@ func NewTable(ctx context.Context, name string, in *table.Table, whole *columnar
 }
 
 func (t *Table) choose(ctx context.Context, in *table.Table, whole *columnar.Schema, fields []int) error {
-	t.in, t.URL, t.Schema, t.Partial, t.Clustered = in, in.Source.String(), whole.Marshal(), len(fields) < len(whole.Fields), map[int]bool{}
+	t.in, t.URL, t.Schema, t.Partial, t.Clustered = in, in.Source.String(), whole.Marshal(), len(fields) < len(whole.Fields) && !in.IsText(), map[int]bool{}
 	if t.Declared = in.Source.Declared(); in.Own != nil {
 		t.Own = in.Own.Marshal()
 	}

@@ -50,6 +50,7 @@ type Input struct {
 	ctx   context.Context
 	ready chan struct{} // closed once view or err is set
 	view  *parquet.View
+	held  *table.Held // in its place, for text
 	err   error
 	room  *memory.Reservation
 	// wanted ends when a scan first asks for it.
@@ -60,7 +61,7 @@ type Input struct {
 // Inputs returns the inputs for some pieces. Those that have Bytes must be added to a Fetcher.
 func (t *Table) Inputs(pieces []Piece) (inputs []*Input) {
 	for _, p := range pieces {
-		if len(t.Members) > 0 || p.Text != nil { // The other members lie between them, and text is fetched as it is read.
+		if len(t.Members) > 0 && p.Text == nil { // The other members lie between them.
 			p.Offset, p.Bytes = 0, 0
 		}
 		in := &Input{Piece: p, table: t, ready: make(chan struct{})}
@@ -71,8 +72,8 @@ func (t *Table) Inputs(pieces []Piece) (inputs []*Input) {
 }
 
 func (in *Input) open(ctx context.Context) (*parquet.View, error) {
-	if in.Text != nil {
-		_, err := in.table.OpenText(ctx, in.File)
+	if in.Text != nil && in.Bytes == 0 {
+		_, err := in.table.OpenText(ctx, in.File, nil)
 		return nil, err
 	}
 	if in.Bytes == 0 {
@@ -90,8 +91,8 @@ func (in *Input) open(ctx context.Context) (*parquet.View, error) {
 // Release frees the memory of inputs that have been scanned.
 func Release(inputs ...*Input) {
 	for _, in := range inputs {
-		if in.view != nil {
-			in.view = nil
+		if in.view != nil || in.held != nil {
+			in.view, in.held = nil, nil
 			in.room.Release()
 		}
 	}
@@ -224,7 +225,11 @@ func (f *Fetcher) fetch(run []*Input) {
 		close(in.ready)
 		f.arrived <- arrival{in.Bytes, len(run) == 0}
 	}
-	if err == nil && len(run) == 1 {
+	if err == nil && first.Text != nil {
+		if err = f.fetchText(run, edges); err == nil {
+			return
+		}
+	} else if err == nil && len(run) == 1 {
 		give(first.table.Load(first.ctx, first.File, edges[0], edges[1]))
 	} else if err == nil {
 		wanted, want := context.WithCancel(first.ctx)

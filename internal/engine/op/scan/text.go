@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"lockstep/internal/data/table"
 	"lockstep/internal/data/text"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/split"
@@ -12,11 +13,17 @@ import (
 
 // addText takes an input that is text, a chunk at a time. Its rows are numbered on from its first position, so a number may be another input's too.
 func (s *sender) addText(ctx context.Context, in *Input, o Options) error {
-	chunks, err := in.table.ScanText(ctx, in.File, in.From-in.Base, in.To-in.Base, o.SegmentBytes, o.ReadOptions)
+	if _, err := in.open(ctx); err != nil {
+		return markFatal(ctx, err, in.URL)
+	}
+	chunks, err := in.table.ScanText(ctx, in.File, in.held, in.From-in.Base, in.To-in.Base, o.SegmentBytes, o.ReadOptions)
 	if err != nil {
 		return markFatal(ctx, err, in.URL)
 	}
 	defer chunks.Close()
+	if o.Release {
+		defer Release(in)
+	}
 	for rows := (split.Span{To: in.From}); ; {
 		chunk, err := chunks.Next()
 		if errors.Is(err, text.ErrEnd) {
@@ -29,6 +36,20 @@ func (s *sender) addText(ctx context.Context, in *Input, o Options) error {
 			return err
 		}
 	}
+}
+
+// fetchText makes some inputs ready at once, since text is read in order and so need not wait for its last byte. After an error none is.
+func (f *Fetcher) fetchText(run []*Input, edges []int64) error {
+	first, waiting := run[0], run
+	begun := func(held *table.Held) {
+		waiting[0].held = held
+		close(waiting[0].ready)
+		waiting = waiting[1:]
+	}
+	return first.table.HoldText(first.ctx, first.File, edges, begun, func() {
+		f.arrived <- arrival{run[0].Bytes, len(run) == 1}
+		run = run[1:]
+	})
 }
 
 // byPositions makes the progress of a reading of text add up to its positions, as that of any other does. It is whole once finish is called.
