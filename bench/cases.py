@@ -79,8 +79,10 @@ ALL = {
         "fast": modelled(Model(mbit=3000, cores=48)),
         # So small a worker spends most of its CPU on what does not shrink, so it is held to no limit.
         "1000": modelled(Model(workers=1000, shrink=64, cores=320, flags=("--cores", 1000))),
+        "symmetric": modelled(Model(flags=("--nat", "symmetric"))),
+        "1000-symmetric": modelled(Model(workers=1000, shrink=64, cores=160, flags=("--cores", 1000, "--nat", "symmetric"))),
         "8": modelled(Model(workers=8, cores=4)),
-    }, extra=("1000", "8")),
+    }, extra=("1000", "symmetric", "1000-symmetric", "8")),
     "slice": Case("16 of the main job's 1,000 workers, with their rows, links and share of S3's requests", {
         "flat": clean(SLICE),
         "burst": clean(BURST),

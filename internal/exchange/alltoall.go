@@ -34,7 +34,7 @@ type Shuffle struct {
 // errUnread is the error of a Receive that returns before io.EOF.
 var errUnread = errors.New("the all-to-all's receive function returned before it had read every batch")
 
-// AllToAll runs s over the links. It returns when the rank has sent and
+// AllToAll runs s. It returns when the rank has sent and
 // received everything; its own batches may still be on their way.
 func (x *Exchange) AllToAll(ctx context.Context, s Shuffle) error {
 	g, ctx := errgroup.WithContext(ctx)
@@ -72,7 +72,7 @@ func (s Shuffle) receiveAll(ctx context.Context, in Inlet) error {
 	}
 }
 
-// nextWithRelease is the Inlet of an all-to-all over the links.
+// nextWithRelease is the Inlet of an all-to-all.
 func (x *Exchange) nextWithRelease(ctx context.Context) (Batch, func(), error) {
 	b, err := x.next(ctx)
 	return b, func() {

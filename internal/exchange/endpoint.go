@@ -56,9 +56,7 @@ type Failure struct {
 	Misuse bool
 	// Ignored is the error of a collective that the step followed with another. It counts as the step's own.
 	Ignored error
-	// Lost is the key of an object that the store has lost or damaged, if that is the cause.
-	Lost   string
-	Reason string
+	Reason  string
 }
 
 func (f *Failure) Error() string { return f.Reason }

@@ -105,13 +105,6 @@ func (l Limits) PartInterval(ranks int) time.Duration {
 	return max(least, time.Duration(float64(ranks)/(forParts*PrefixWrites)*float64(time.Second)))
 }
 
-// TwoLevelsFrom is the number of ranks from which an exchange through the store goes along the rows of a grid and then down its columns.
-const TwoLevelsFrom = 144
-
-// ObjectSize returns the bytes at which such an exchange writes an object. They grow with the job, so
-// that all ranks' links together, at 625 Mbit/s, make 2,400 writes a second, where a prefix allows 3,500.
-func ObjectSize(ranks int) int { return max(2*mib, 32<<10*ranks) }
-
 const (
 	// gridFrom is the number of ranks from which the grid is better, unless links
 	// are known to be the limit. journal/topology.md has the measurements.

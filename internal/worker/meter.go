@@ -15,11 +15,11 @@ import (
 
 // meter measures one invocation, in a process that may have served others.
 type meter struct {
-	began        time.Time
-	cpu          time.Duration
-	stores       *store.Client
-	requests     store.Counts
-	stored, peak atomic.Int64
+	began    time.Time
+	cpu      time.Duration
+	stores   *store.Client
+	requests store.Counts
+	peak     atomic.Int64
 }
 
 func newMeter(stores *store.Client) meter {
@@ -40,7 +40,6 @@ func NotePeakMemory(ctx context.Context) { ctx.Value(meterKey{}).(*meter).notePe
 func (m *meter) usage() report.Usage {
 	now, then := m.stores.Requests(), m.requests
 	return report.Usage{
-		BytesStored:       m.stored.Load(),
 		StoreReads:        now.Reads - then.Reads,
 		StoreWrites:       now.Writes + now.Lists - then.Writes - then.Lists,
 		StoreRetries:      now.Retries - then.Retries,

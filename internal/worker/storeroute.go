@@ -39,12 +39,10 @@ func (w *worker) lastRung() *mesh.Store {
 // send takes the exchange's frames.
 func (w *worker) send(frames []wire.Frame) {
 	if w.settings.Exchange == control.ViaStore {
-		frames = slices.DeleteFunc(frames, func(f wire.Frame) bool {
-			if f.Kind.IsOfCall() {
-				w.stored.Send(f, nil)
-			}
-			return f.Kind.IsOfCall()
-		})
+		for _, f := range frames {
+			w.stored.Send(f, nil)
+		}
+		return
 	}
 	// Before mesh.Start returns, the only frames to send are answers to
 	// acknowledgement requests. They can be dropped, since the peer asks again.

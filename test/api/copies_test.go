@@ -244,7 +244,7 @@ func TestABatchToOneselfArrivesAsItWasSent(t *testing.T) {
 
 func TestABatchThatChangesOnItsWayToTheStoreIsNotDelivered(t *testing.T) {
 	job := locksteptest.Run(t, sendFromOneBuffer(1), locksteptest.Options{Ranks: 2, Exchange: lockstep.ExchangeStore})
-	failWith(t, job, "failed", "rank 0 changed a batch for rank 1 after it had sent it")
+	failWith(t, job, "failed", "changed one after it had sent it")
 }
 
 func TestANoteKeepsBytesThatAreNotUTF8WhereverTheyAre(t *testing.T) {

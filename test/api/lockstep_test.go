@@ -160,11 +160,11 @@ func shuffle(ctx context.Context, r *lockstep.Round, batches, size int, midway f
 
 func TestAllToAll(t *testing.T) {
 	for name, o := range map[string]locksteptest.Options{
-		"full mesh":           {Ranks: 6},
-		"grid":                {Ranks: 11, Topology: "grid"},
-		"more than is kept":   {Ranks: 5, Memory: 1 << 20},
-		"store":               {Ranks: 5, Exchange: "store"},
-		"store in two levels": {Ranks: 147, Exchange: "store"},
+		"full mesh":         {Ranks: 6},
+		"grid":              {Ranks: 11, Topology: "grid"},
+		"more than is kept": {Ranks: 5, Memory: 1 << 20},
+		"store":             {Ranks: 5, Exchange: "store"},
+		"store in two hops": {Ranks: 147, Exchange: "store"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			batches, size := 12, 100_000

@@ -139,15 +139,20 @@ func slowness(l *link) string {
 	return slowWorker
 }
 
+// isLeftToRelays reports whether the roster shows that neither a link nor a forwarder will carry p's frames.
+func (o *overflow) isLeftToRelays(p *peer) bool {
+	return o.routes.crowded[p.axis] && !o.roster.self.couldLink(p)
+}
+
 // judge returns why p's frames should go through the store, or "". With onlyBulk, that holds only while there are many.
 func (o *overflow) judge(p *peer) (why string, onlyBulk bool) {
 	switch l := o.routes.best(p); {
 	case o.routes.direct(p) != nil || !p.isRegistered():
 	case l != nil && o.legs[p.index].overdue:
 		return slowness(l), false
-	case o.weakRelays && o.routes.crowded[p.axis] && !o.roster.self.couldLink(p):
+	case o.weakRelays && o.isLeftToRelays(p):
 		return weakRoute, !o.routes.isStranded(p)
-	case o.routes.isStranded(p) && o.routes.tunnel(p) != nil:
+	case o.routes.isStranded(p) && (o.routes.tunnel(p) != nil || o.isLeftToRelays(p)):
 		return slowRelay, false
 	case o.routes.isStranded(p):
 		return noRoute, false
@@ -229,7 +234,7 @@ func (o *overflow) awaitsSlowRelay(p *peer) bool {
 	since := o.routes.waitingSince(p)
 	if tunnel := o.routes.tunnel(p); tunnel != nil {
 		since = max(since, tunnel.since)
-	} else if !o.routes.crowded[p.axis] || o.roster.self.couldLink(p) {
+	} else if !o.isLeftToRelays(p) {
 		return false
 	}
 	return o.now > since+tunnelAfter+o.store.RoundTrip

@@ -56,6 +56,12 @@ func (g graph) oneWay() time.Duration {
 // RoundTrip returns about how long a small request and its reply take, while all of so many ranks call all.
 func RoundTrip(ranks int) time.Duration { return 2 * newGraph(ranks).oneWay() }
 
+// Shape returns how often a frame among so many ranks is written and read, and for how many ranks each writes.
+func Shape(ranks int) (hops, receivers int) {
+	g := newGraph(ranks)
+	return g.hops, min(g.degree, ranks-1)
+}
+
 // next returns the rank after from on the shortest way to another. Each hop appends one digit of the distance.
 func (g graph) next(from, to wire.Rank) wire.Rank {
 	first := int(from) * g.degree % g.ranks

@@ -21,16 +21,32 @@ import (
 // bucket is a store in memory, whose requests take as long as S3's.
 type bucket struct {
 	store.Store
-	objects       sync.Map
-	reads, writes atomic.Int64
+	objects          sync.Map
+	reads, writes    atomic.Int64
+	reading, writing gauge
 	// spoil, if set, changes each object as it is written. Nil loses it.
 	spoil atomic.Pointer[func([]byte) []byte]
+}
+
+// gauge counts requests that are under way.
+type gauge struct {
+	mu        sync.Mutex
+	now, most int
+}
+
+func (g *gauge) add(n int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.now += n
+	g.most = max(g.most, g.now)
 }
 
 func (b *bucket) URL(key string) string { return "memory://" + key }
 
 func (b *bucket) Put(_ context.Context, key string, parts ...[]byte) error {
 	b.writes.Add(1)
+	b.writing.add(1)
+	defer b.writing.add(-1)
 	time.Sleep(40 * time.Millisecond)
 	data := bytes.Join(parts, nil)
 	if spoil := b.spoil.Load(); spoil != nil {
@@ -42,11 +58,17 @@ func (b *bucket) Put(_ context.Context, key string, parts ...[]byte) error {
 	return nil
 }
 
-func (b *bucket) ReadAt(_ context.Context, o store.Object, p []byte, offset int64) error {
+// ReadOwn is how a store that holds back damaged bytes, as MinIO does, tells that from an outage.
+func (b *bucket) ReadOwn(_ context.Context, key string, p []byte, offset int64) error {
+	b.reading.add(1)
+	defer b.reading.add(-1)
 	time.Sleep(time.Duration(10+b.reads.Add(1)%50) * time.Millisecond) // so that reads overtake each other
-	data, ok := b.objects.Load(o.Key)
+	data, ok := b.objects.Load(key)
 	if !ok {
 		return store.ErrNotFound
+	}
+	if len(data.([]byte)) == 0 {
+		return store.ErrUnreadable
 	}
 	copy(p, data.([]byte)[offset:])
 	return nil
@@ -281,6 +303,7 @@ func TestBothEndsAreToldOfEveryLoss(t *testing.T) {
 	}
 	for name, lose := range map[string]func(*job){
 		"an object is gone":       spoiled(func([]byte) []byte { return nil }),
+		"an object is unreadable": spoiled(func(b []byte) []byte { return b[:0] }),
 		"an object is damaged":    spoiled(func(b []byte) []byte { b[len(b)-1]++; return b }),
 		"the writer reconnects":   unheard(func(j *job) { j.workers[from].Reconnected() }),
 		"a later pointer comes":   unheard(func(j *job) { j.send(from, between, 0, 1) }),
@@ -313,6 +336,19 @@ func TestAStoreThatLosesEverythingEndsTheRoute(t *testing.T) {
 		j.workers[1].stop()
 		if _, ok := errors.AsType[*LossError](<-j.workers[1].ended); !ok {
 			t.Error("it went on")
+		}
+	})
+}
+
+func TestFewLargeFramesAreHeldOnTheirWayToAndFromTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frames, size = 20, 4 << 20
+		j := newJob(t, 2)
+		for seq := range frames {
+			j.send(0, 1, seq, size)
+		}
+		if j.settle(); len(j.workers[1].frames) != frames || j.writing.most > 2 || j.reading.most > 2 {
+			t.Errorf("%d frames came, by %d writes and %d reads at once", len(j.workers[1].frames), j.writing.most, j.reading.most)
 		}
 	})
 }

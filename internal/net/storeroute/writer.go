@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/wire"
@@ -56,6 +57,16 @@ func (p *part) fitsInPointer() bool {
 	return p.size <= mostInline && !slices.ContainsFunc(p.frames, func(q queued) bool { return q.Kind.HasData() && len(q.Payload) > 0 })
 }
 
+// stored returns the bytes of the parts that go in the object.
+func stored(parts []part) (size int64) {
+	for i := range parts {
+		if !parts[i].fitsInPointer() {
+			size += parts[i].size
+		}
+	}
+	return size
+}
+
 func newWriter(r *Route) *writer {
 	size := cmp.Or(float64(r.config.LinkRate), unknownRate) * max(objectTime, r.graph.pause(1, 0, 0)).Seconds()
 	return &writer{Route: r, woken: make(chan struct{}, 1), objectSize: max(min(int64(size), r.config.Memory/uploads), 1)}
@@ -70,6 +81,7 @@ func (w *writer) wake() {
 
 func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) error {
 	places, inOrder := make(chan struct{}, uploads), make(chan *object, uploads)
+	memory := semaphore.NewWeighted(w.config.Memory)
 	g.Go(func() error { return w.announce(ctx, inOrder, places) })
 	for last := (*object)(nil); ; {
 		select {
@@ -86,10 +98,18 @@ func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) erro
 			return context.Cause(ctx)
 		case places <- struct{}{}:
 		}
-		o := w.pack(w.cut())
+		parts := w.cut()
+		room := min(stored(parts), w.config.Memory/2) // Two frames always fit, however large.
+		if memory.Acquire(ctx, room) != nil {
+			return context.Cause(ctx)
+		}
+		o := w.pack(parts)
 		last = o
 		inOrder <- o
-		g.Go(func() error { return w.upload(ctx, s, o) })
+		g.Go(func() error {
+			defer memory.Release(room)
+			return w.upload(ctx, s, o)
+		})
 		select {
 		case <-ctx.Done():
 		case <-time.After(w.graph.pause(min(o.reads, 1), o.reads, len(o.pointers))):
@@ -160,13 +180,7 @@ func (w *writer) take(l *lane) (p part) {
 
 // pack copies the frames, so that the hashes are of what is written whatever a program does to its buffers.
 func (w *writer) pack(parts []part) *object {
-	var size int64
-	for i := range parts {
-		if !parts[i].fitsInPointer() {
-			size += parts[i].size
-		}
-	}
-	o, key := &object{data: make([]byte, 0, size), written: make(chan struct{})}, ""
+	o, key := &object{data: make([]byte, 0, stored(parts)), written: make(chan struct{})}, ""
 	for _, p := range parts {
 		if p.fitsInPointer() {
 			p.pointer.Frames = appendFrames(nil, p.frames)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lockstep/internal/limits"
+	"lockstep/internal/net/storeroute"
 	"lockstep/internal/report"
 )
 
@@ -126,13 +127,18 @@ func (m Model) exchangeRequests(p Phase) (reads, writes float64) {
 	if !m.ViaStore || m.Ranks == 1 {
 		return 0, 0
 	}
-	senders := math.Ceil(math.Pow(float64(m.Ranks), 1/m.hops())) - 1
-	further := float64(p.Exchanged) / float64(limits.ObjectSize(m.Ranks))
-	return m.hops() * (float64(p.AllToAlls)*senders + further), m.hops() * (float64(p.AllToAlls) + further)
+	const objectSize = 8 << 20 // a tenth of a second of Lambda's link
+	_, senders := storeroute.Shape(m.Ranks)
+	further := float64(p.Exchanged) / objectSize
+	return m.hops() * (float64(p.AllToAlls*senders) + further), m.hops() * (float64(p.AllToAlls) + further)
 }
 
 func (m Model) hops() float64 {
-	if m.Grid && !m.ViaStore || m.ViaStore && m.Ranks >= limits.TwoLevelsFrom {
+	switch {
+	case m.ViaStore:
+		hops, _ := storeroute.Shape(m.Ranks)
+		return float64(hops)
+	case m.Grid:
 		return 2
 	}
 	return 1
