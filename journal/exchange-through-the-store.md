@@ -1,5 +1,7 @@
 # The rival: exchange through the store
 
+This all-to-all has since been replaced by [a route beneath the exchange](the-store-as-a-route.md).
+
 ## The problem
 
 The project's claim is that direct links beat shared storage. That means nothing against a straw man

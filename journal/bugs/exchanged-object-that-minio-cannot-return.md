@@ -10,4 +10,4 @@ Damage on MinIO's disk to an object of an all-to-all through the store was waite
 
 **Cost.** Two minutes pass before the damage is known. A sound read costs the same as before.
 
-**Test.** `TestAnObjectThatTheStoreCannotReadIsLost` in `internal/exchange`.
+**Test.** `TestBothEndsAreToldOfEveryLoss` in `internal/exchange`.

@@ -11,7 +11,7 @@ beside their frames. If the planned place was nearly that large, they took half 
 **Fix.** Each of the three is also held to a receive buffer's worth of bytes. A partition that is planned at over two thirds of the largest size begins with the largest.
 The job at 512 MiB now ends with no kill and a peak of 429 MiB. The one at 96 MiB had failed in four runs of four, and now ended in twenty of twenty.
 
-**Test.** `TestFewLargeBatchesAreHeldOnTheirWayToAndFromTheStore` in `internal/exchange`, and `TestRowsThatNearlyFillTheirRoomAreNotMovedWhenMoreComeThanWerePlanned` in `join/internal/exec`.
+**Test.** `TestFewLargeFramesAreHeldOnTheirWayToAndFromTheStore` in `internal/exchange`, and `TestRowsThatNearlyFillTheirRoomAreNotMovedWhenMoreComeThanWerePlanned` in `join/internal/exec`.
 
 **Cost.** An exchange through the store makes fewer requests at once on workers of under 512 MiB, and with large rows or hundreds of ranks.
 Under `--cloud aws` on a loaded machine, a join of 4 million small rows was no slower on workers of 96 to 256 MiB. One with rows of 1 MB on four workers of 256 MiB

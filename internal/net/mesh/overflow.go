@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -73,13 +74,11 @@ type leg struct {
 func newOverflow(c *clock, r *roster, routes *routeTable, config Config) *overflow {
 	o := &overflow{
 		clock: c, roster: r, routes: routes, store: config.Store, linkRate: float64(config.LinkRate),
-		capacity: route.Capacity{Topology: r.Topology, Symmetric: make([]bool, r.Ranks), AllUpTo: guessForAll, Helpers: helpersWanted, Tolerated: toleratedSlowdown},
+		capacity: route.Capacity{Topology: r.Topology, Symmetric: make([]bool, r.Ranks), AllUpTo: guessForAll, Helpers: helpersWanted},
 		legs:     make([]leg, len(r.neighbours)), slowUntil: map[any]moment{}, using: make([]bool, r.Ranks),
 	}
 	if config.RequireDirect {
 		o.store = nil
-	} else if o.store != nil {
-		o.capacity.Tolerated += o.store.RoundTrip.Seconds()
 	}
 	o.allowance, o.timer = o.burst(), newTimer(o.review)
 	return o
@@ -101,7 +100,14 @@ func (o *overflow) weigh(hasRelays bool) bool {
 	if !o.stale {
 		return false
 	}
-	o.stale, o.weakRelays = false, !hasRelays || !o.capacity.RelaysSuffice(relayRate/max(o.linkRate, 1))
+	byStore := math.Inf(1)
+	if o.store != nil {
+		byStore = toleratedSlowdown + storeSlowdown*o.store.RoundTrip.Seconds()
+	}
+	o.stale, o.capacity.Tolerated = false, toleratedSlowdown
+	if o.weakRelays = !hasRelays || !o.capacity.RelaysSuffice(byStore*relayRate/max(o.linkRate, 1)); o.weakRelays {
+		o.capacity.Tolerated = byStore
+	}
 	for axis := range route.Axes {
 		o.routes.crowded[axis] = o.capacity.Crowded(axis, o.roster.self.Rank)
 	}

@@ -10,7 +10,7 @@ type Capacity struct {
 	Symmetric []bool
 	// A symmetric rank punches every cone of an axis if they are at most AllUpTo, and otherwise Helpers of them.
 	AllUpTo, Helpers int
-	// Tolerated is the slowdown up to which cones forward, and relays relay.
+	// Tolerated is the slowdown up to which cones forward.
 	Tolerated float64
 }
 
@@ -41,7 +41,7 @@ func (c Capacity) isCrowded(l line) bool {
 		forwarded += float64(2 * l.symmetric * (l.cones - c.Helpers))
 	}
 	own := float64(l.cones * (l.symmetric + l.cones - 1))
-	return l.unlinked() > 0 && own+forwarded > c.Tolerated*own
+	return l.unlinked() > 0 && (own == 0 || own+forwarded > c.Tolerated*own)
 }
 
 // Crowded reports whether the cones in a rank's row or column are too few to forward for the rest.
@@ -49,8 +49,8 @@ func (c Capacity) Crowded(axis Axis, through wire.Rank) bool {
 	return c.isCrowded(c.line(axis, through))
 }
 
-// RelaysSuffice reports whether relays can carry what the crowded lines leave to them, if they have the capacity of so
-// many workers' links. They cannot if most frames would cross them twice, once on each leg of the grid.
+// RelaysSuffice reports whether relays can carry what the crowded lines leave to them, if that may be as much as
+// so many workers' links carry. They cannot if most frames would cross them twice, once on each leg of the grid.
 func (c Capacity) RelaysSuffice(links float64) bool {
 	var load float64 // in workers' links
 	count := func(axis Axis, through wire.Rank) {
@@ -64,5 +64,5 @@ func (c Capacity) RelaysSuffice(links float64) bool {
 	for r := range c.Columns {
 		count(Column, r)
 	}
-	return load <= float64(c.Ranks) && load <= c.Tolerated*links
+	return load <= float64(c.Ranks) && load <= links
 }
