@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -73,13 +74,11 @@ type leg struct {
 func newOverflow(c *clock, r *roster, routes *routeTable, config Config) *overflow {
 	o := &overflow{
 		clock: c, roster: r, routes: routes, store: config.Store, linkRate: float64(config.LinkRate),
-		capacity: route.Capacity{Topology: r.Topology, Symmetric: make([]bool, r.Ranks), AllUpTo: guessForAll, Helpers: helpersWanted, Tolerated: toleratedSlowdown},
+		capacity: route.Capacity{Topology: r.Topology, Symmetric: make([]bool, r.Ranks), AllUpTo: guessForAll, Helpers: helpersWanted},
 		legs:     make([]leg, len(r.neighbours)), slowUntil: map[any]moment{}, using: make([]bool, r.Ranks),
 	}
 	if config.RequireDirect {
 		o.store = nil
-	} else if o.store != nil {
-		o.capacity.Tolerated += o.store.RoundTrip.Seconds()
 	}
 	o.allowance, o.timer = o.burst(), newTimer(o.review)
 	return o
@@ -101,7 +100,14 @@ func (o *overflow) weigh(hasRelays bool) bool {
 	if !o.stale {
 		return false
 	}
-	o.stale, o.weakRelays = false, !hasRelays || !o.capacity.RelaysSuffice(relayRate/max(o.linkRate, 1))
+	byStore := math.Inf(1)
+	if o.store != nil {
+		byStore = toleratedSlowdown + storeSlowdown*o.store.RoundTrip.Seconds()
+	}
+	o.stale, o.capacity.Tolerated = false, toleratedSlowdown
+	if o.weakRelays = !hasRelays || !o.capacity.RelaysSuffice(byStore*relayRate/max(o.linkRate, 1)); o.weakRelays {
+		o.capacity.Tolerated = byStore
+	}
 	for axis := range route.Axes {
 		o.routes.crowded[axis] = o.capacity.Crowded(axis, o.roster.self.Rank)
 	}
@@ -139,15 +145,20 @@ func slowness(l *link) string {
 	return slowWorker
 }
 
+// isLeftToRelays reports whether the roster shows that neither a link nor a forwarder will carry p's frames.
+func (o *overflow) isLeftToRelays(p *peer) bool {
+	return o.routes.crowded[p.axis] && !o.roster.self.couldLink(p)
+}
+
 // judge returns why p's frames should go through the store, or "". With onlyBulk, that holds only while there are many.
 func (o *overflow) judge(p *peer) (why string, onlyBulk bool) {
 	switch l := o.routes.best(p); {
 	case o.routes.direct(p) != nil || !p.isRegistered():
 	case l != nil && o.legs[p.index].overdue:
 		return slowness(l), false
-	case o.weakRelays && o.routes.crowded[p.axis] && !o.roster.self.couldLink(p):
+	case o.weakRelays && o.isLeftToRelays(p):
 		return weakRoute, !o.routes.isStranded(p)
-	case o.routes.isStranded(p) && o.routes.tunnel(p) != nil:
+	case o.routes.isStranded(p) && (o.routes.tunnel(p) != nil || o.isLeftToRelays(p)):
 		return slowRelay, false
 	case o.routes.isStranded(p):
 		return noRoute, false
@@ -229,7 +240,7 @@ func (o *overflow) awaitsSlowRelay(p *peer) bool {
 	since := o.routes.waitingSince(p)
 	if tunnel := o.routes.tunnel(p); tunnel != nil {
 		since = max(since, tunnel.since)
-	} else if !o.routes.crowded[p.axis] || o.roster.self.couldLink(p) {
+	} else if !o.isLeftToRelays(p) {
 		return false
 	}
 	return o.now > since+tunnelAfter+o.store.RoundTrip
