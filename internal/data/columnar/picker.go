@@ -22,6 +22,8 @@ type Picker struct {
 	latest  []uint32
 	first   uint32
 	tagBits int
+	// After a batch with too few repeats, it does not look for them in the next pause batches, of which so many are left.
+	pause, paused int
 
 	indexes, fresh, firsts []int32
 	flat                   Column
@@ -39,6 +41,9 @@ type Companion struct{ Dst, Src *Column }
 // Unless one row in so many comes again, keeping rows costs more than it saves.
 const rowsForEachRepeat = 16
 
+// A batch of tellingRows shows whether rows repeat. If they begin to, that is noticed after longestPause batches at most.
+const tellingRows, longestPause = 4096, 7
+
 // An entry's number has leastEntryBits at least.
 const leastEntryBits = 24
 
@@ -51,6 +56,7 @@ func (p *Picker) Use(store *RowStore) {
 	rowBits := bits.Len(uint(store.Rows()))
 	slotBits := min(rowBits, max(bits.Len(uint(p.Limit/slotBytes/2)), rowBits+leastEntryBits-32))
 	p.Forget()
+	p.pause, p.paused = 0, 0
 	if size := 1 << slotBits; size > len(p.latest) || size < len(p.latest)/4 || p.tagBits > 0 || slotBits < rowBits {
 		clear(mem.Resize(&p.latest, size))
 		p.first, p.tagBits = 1, rowBits-slotBits
@@ -66,6 +72,11 @@ func (p *Picker) Pick(dst []Column, rows []int32, companions []Companion, places
 	for i := range dst {
 		dst[i].Reset(dst[i].Leaf)
 	}
+	if p.paused > 0 {
+		p.paused--
+		p.gather(dst, rows, companions, places)
+		return
+	}
 	if uint64(p.first)+uint64(p.entries+len(rows)) >= 1<<(32-p.tagBits) {
 		clear(p.latest)
 		p.first, p.entries = 1, 0
@@ -75,14 +86,13 @@ func (p *Picker) Pick(dst []Column, rows []int32, companions []Companion, places
 	fresh, few := p.findFresh(rows, before), len(rows)/rowsForEachRepeat
 	if len(rows)-len(fresh) <= few {
 		p.drop(fresh, before)
-		p.store.Gather(dst, rows)
-		for _, c := range companions {
-			c.Dst.Reset(c.Dst.Leaf)
-			c.Dst.Gather(c.Src, places)
+		p.gather(dst, rows, companions, places)
+		if len(rows) >= tellingRows {
+			p.pause, p.paused = min(2*p.pause+1, longestPause), p.pause
 		}
 		return
 	}
-	if before == 0 {
+	if p.pause = 0; before == 0 {
 		p.begin(dst, companions)
 	}
 	p.store.gatherFlat(func(column int) *Column { return &p.columns[column].Entries }, fresh)
@@ -106,6 +116,15 @@ func (p *Picker) Pick(dst []Column, rows []int32, companions []Companion, places
 	// Where equal rows lie together, those of earlier batches do not come again.
 	if p.size > p.Limit || before > 0 && earlier <= few {
 		p.Forget()
+	}
+}
+
+// gather is Pick with flat columns.
+func (p *Picker) gather(dst []Column, rows []int32, companions []Companion, places []int32) {
+	p.store.Gather(dst, rows)
+	for _, c := range companions {
+		c.Dst.Reset(c.Dst.Leaf)
+		c.Dst.Gather(c.Src, places)
 	}
 }
 

@@ -73,7 +73,7 @@ func (k *Keys) AppendRow(other *Keys, row int) {
 	if c.high >= outside {
 		key := other.Bytes(row)
 		if need := len(k.data) + len(key); need > cap(k.data) { // Each step touches all of it again, so there are few.
-			k.data = append(make([]byte, 0, max(need+need/4, min(8*need, need/len(k.Hashes)*cap(k.Hashes)))), k.data...)
+			k.data = append(huge.Make[byte](0, max(need+need/4, min(8*need, need/len(k.Hashes)*cap(k.Hashes)))), k.data...)
 		}
 		c.low, k.data, k.long = uint64(len(k.data)), append(k.data, key...), k.long+len(key)
 	}
@@ -83,14 +83,17 @@ func (k *Keys) AppendRow(other *Keys, row int) {
 // Prefetch has some rows' keys brought to the cache, unless they are words. A row may be negative.
 func (k *Keys) Prefetch(rows []int32) {
 	mem.Prefetch(k.cells, rows)
-	var places [128]int
-	for ; len(rows) > 0 && k.long > 0; rows = rows[min(len(rows), len(places)/2):] {
-		some := rows[:min(len(rows), len(places)/2)]
+	// Of a long key it asks for both ends, and for two places between.
+	const each, together = 4, 32
+	var places [each * together]int
+	for ; len(rows) > 0 && k.long > 0; rows = rows[min(len(rows), together):] {
+		some := rows[:min(len(rows), together)]
 		for i, row := range some {
 			c := k.cells[row&^(row>>31)] // max would be a branch
 			isLong := -(c.high / outside)
-			places[2*i], places[2*i+1] = int(c.low&isLong), int((c.low+c.high-outside-1)&isLong)
+			first, last := int(c.low&isLong), int((c.high-outside-1)&isLong)
+			*(*[each]int)(places[each*i:]) = [each]int{first, first + last/3, first + last - last/3, first + last}
 		}
-		mem.PrefetchBytes(k.data, places[:2*len(some)])
+		mem.PrefetchBytes(k.data, places[:each*len(some)])
 	}
 }
