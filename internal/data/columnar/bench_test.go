@@ -3,6 +3,7 @@ package columnar_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"lockstep/internal/data/columnar"
@@ -96,4 +97,31 @@ func BenchmarkGather(b *testing.B) {
 		}
 		return 0
 	})
+}
+
+func BenchmarkRecords(b *testing.B) {
+	const batchRows = 16 << 10
+	s, batches := benchBatches(batchRows)
+	learnt := make([]columnar.Code, len(s.Leaves))
+	for i := range learnt {
+		learnt[i] = columnar.Learn(&batches[0].Columns[i])
+	}
+	for name, codes := range map[string][]columnar.Code{"plain": nil, "learnt": learnt} {
+		store, got := columnar.NewRowStore(layoutOf(b, s, codes)), columnar.NewBatch(s)
+		ct.PerRow(b, name+"/pack", func() int {
+			store.Reset()
+			for _, batch := range batches {
+				ct.Check(b, store.Append(batch))
+			}
+			return store.Size()
+		})
+		rows := ct.RandomRows(ct.BenchRows, store.Rows(), rand.Int32N)
+		ct.PerRow(b, name+"/gather", func() int {
+			for some := range slices.Chunk(rows, batchRows) {
+				got.Reset()
+				store.Gather(got.Columns, some)
+			}
+			return 0
+		})
+	}
 }

@@ -280,8 +280,9 @@ func (r *RowStore) fetch(s *recordRun, rows []int32) {
 			cursors[i] = starts[i] + head
 		}
 	}
-	const cacheLine, mostAhead = 64, 256
-	size := min(len(s.data)/r.rows, mostAhead)
+	// Tails are read in whole vectors, which reach beyond a record's end.
+	const cacheLine, mostAhead, beyond = 64, 256, 24
+	size := min(len(s.data)/r.rows+beyond*mem.Bit(r.record.Width == 0), mostAhead, len(s.data))
 	for at := 0; at < size+cacheLine-1; at += cacheLine {
 		mem.PrefetchBytes(s.data[min(at, size-1):], starts)
 	}
