@@ -72,3 +72,46 @@ The rig on an S3 server, with plain Zipf keys, as the slice has them. Peak resid
 
 Collecting takes under 1% of the CPU, since the heap has few pointers. Touching fresh memory took up to a fifth, so the smaller heap is no slower.
 A file that was read before the plan came stayed in memory for the whole job, 39 MB, since nobody took its first four bytes, and a callback on the job's context referred to it.
+
+## Smaller changes
+
+Seconds of the rig's profile, of about 14 in all, unless it says otherwise.
+
+| Change | Before | After |
+|---|--:|--:|
+| Letters are read 32 at a time with AVX2. It shuffles and multiplies, since `PDEP` is slow on older AMD processors | 0.21 to 0.25 | 0.06 to 0.09 |
+| A record is prefetched 24 bytes beyond its end, where whole vectors are loaded (`BenchmarkRecords`, ns a row) | 92, 92, 100 | 65, 75, 65 |
+| A wave turns its keys' numbers into rows while the groups are in the cache | 0.32 | 0.06 |
+| A table's rows that are in the order of their keys need no load. That path existed, but the two extra groups for NULL and padding had kept every table off it | 0.17 | under 0.05 |
+| Keys with no grid are routed by one multiplication, and flags are walked by their set bits | 0.35 | 0.22 |
+| Letters are written without a branch on their number | 0.25 | 0.27: no gain seen |
+
+## One key table for a round: not built
+
+The study's prototype keeps every key and answer of a round. A wave here keeps only the one before it.
+For the main job's keys in twelve waves, a table for the round would spare about 320,000 of 3.1 million questions, by calculation: 11.5 MB, or 2.4% of a worker's uplink.
+It would hold 130 MB more, and every row would look in a table that no cache holds. Keeping only the keys that have come twice would spare a third as much. Memory was the goal that was further off.
+
+Smaller waves, whose tables fit a cache, were tried on one machine: at most 500,000, 200,000 or 80,000 keys. `nightly` did not change, and a join in which few rows match took 10 to 12 s for 7, since its keys were asked for again.
+
+## Other shapes
+
+CPU over DuckDB's, with 4 workers on 4 busy cores and Snappy. The first column is before this work and that on [pages](cheap-pages.md), and the second after both.
+
+| | Before | After |
+|---|--:|--:|
+| `nightly`, 24M x 3.6M | 1.00, 0.92 | 0.55, 0.55 |
+| As a left join | 0.98 | 0.57 |
+| As a full join | 0.99 | 0.70 |
+| By shuffle | 1.10 | 0.67 |
+| `alleles`, 16M x 2.4M | 0.75 | 0.61 |
+
+`make cliffs` at a scale of 0.6, with one turn on 8 workers, had a median of 1.5 over 26 tables. A third to a half of our time there is the kernel's, for fresh memory. The worst:
+
+| Table | Ratio | Cause |
+|---|--:|---|
+| 13 | 3.5 | Wide build rows with long keys. A build byte is in fresh memory four times: the maker's cache, the piece that waits to be saved, the table, and the store's file |
+| `few-match` | 3.4 | Every distinct key is numbered and asked for. A filter from the owners would save only about 15%, by the profile, unless it also spared the numbering. The checks of told keys rely on that |
+| 12 | 3.1 | One build row of 75 kB made every chunk six rows long: the bound by the widest row fitted, so nothing was measured and the chunk never grew. Fixed, which took a third off its time in user mode |
+| 6, `one-group`, 4 | 2.6, 2.3, 1.9 | Fewer row groups than workers, so each expands pages or dictionaries that another does too |
+| `long-keys` | 2.1 | Keys of 190 bytes are copied into two tables and a request |
