@@ -39,7 +39,7 @@ func (h Hosts) Check(j lockstep.Job) error {
 }
 
 func (h Hosts) remote() submit.Remote {
-	return submit.Remote{Services: h.Services, Workers: launch.Config{Function: lab.Function, Endpoints: h.Addresses}}
+	return submit.Remote{Services: h.Services, Workers: launch.Config{Function: lab.Function, Endpoints: h.Addresses, Unpaced: !h.ModelAWS}}
 }
 
 func (h Hosts) Limits(j lockstep.Job) lockstep.Limits {

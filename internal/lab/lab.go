@@ -206,7 +206,7 @@ func (l *Lab) ask(r request, starts *Process) (reply, error) {
 
 // Platform returns what a service of this lab needs to launch workers.
 func (l *Lab) Platform() launch.Config {
-	return launch.Config{Function: Function, Endpoints: []string{l.endpoint}}
+	return launch.Config{Function: Function, Endpoints: []string{l.endpoint}, Unpaced: !l.config.Cloud}
 }
 
 // Address returns the nth public address, from 0 to 63, that is set aside for

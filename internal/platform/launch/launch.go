@@ -46,6 +46,8 @@ type Config struct {
 	// Scheduled says that workers wait in a batch scheduler's queue. A start may take
 	// minutes there, and a place that is given back goes to whoever is next.
 	Scheduled bool `json:"scheduled,omitempty"`
+	// Unpaced says that the platform starts any number of workers at once. Lambda and its model do not.
+	Unpaced bool `json:"unpaced,omitempty"`
 }
 
 // Functions returns the names or ARNs in a list with commas between them, each once. There is always one, if only "".
@@ -84,6 +86,9 @@ func New(ctx context.Context, c Config, authority *identity.Authority) (*Launche
 	}
 	for _, function := range l.functions {
 		l.starts[function] = rate.NewLimiter(limits.StartsPerSecond, limits.StartsAtOnce)
+		if c.Unpaced {
+			l.starts[function].SetLimit(rate.Inf)
+		}
 		if len(c.Endpoints) == 0 {
 			l.quotas[target{function: function}] = &quota{}
 		}
