@@ -1,9 +1,10 @@
 package parquet
 
-// Zstandard pages are written by package zpage, which does not search for matches. The library's search costs
+// Zstandard pages, and Snappy's of strings, are written by package zpage, which does not search for matches. The library's search costs
 // three times as much, so it is used only where a trial shows that it pays. See journal/zstd-from-known-matches.md.
 
 import (
+	"encoding/binary"
 	"iter"
 	"math"
 
@@ -29,7 +30,9 @@ const (
 // A compressor compresses the pages of one column.
 type compressor struct {
 	codec format.CompressionCodec
-	// The rest is for Zstandard. Plain pages are unlike those of indexes or deltas, so each kind has its own trials.
+	// matchesSnappy is false for Snappy that should be like other writers', and for any other codec.
+	matchesSnappy bool
+	// Plain pages are unlike those of indexes or deltas, so each kind has its own trials.
 	column       *zpage.Column
 	plain, coded trials
 }
@@ -72,6 +75,10 @@ func (z *compressor) compressData(s *pageScratch, leaf *columnar.Leaf, values []
 		*dst = codec.Compress(z.codec, (*dst)[:0], whole)
 	}
 	match := func(dst *[]byte) {
+		if z.codec == format.Snappy {
+			*dst = zpage.AppendSnappy(binary.AppendUvarint((*dst)[:0], uint64(size)), levels, values)
+			return
+		}
 		f := z.begin(*dst, levels, size)
 		if isPlain {
 			f.Plain(values, leaf.Width)
@@ -80,7 +87,8 @@ func (z *compressor) compressData(s *pageScratch, leaf *columnar.Leaf, values []
 		}
 		*dst = f.End()
 	}
-	if z.codec != format.Zstd || size < leastDirectPage || size > zpage.LargestPage {
+	knowsMatches := z.codec == format.Zstd || z.matchesSnappy && isPlain && leaf.Width == 0
+	if !knowsMatches || size < leastDirectPage || size > zpage.LargestPage {
 		search(&s.packed)
 		return
 	}
@@ -104,8 +112,16 @@ func (z *compressor) compressData(s *pageScratch, leaf *columnar.Leaf, values []
 
 // compressEntries compresses some entries into the scratch. pieces has their size bytes in the plain encoding.
 func (z *compressor) compressEntries(s *pageScratch, entries *columnar.Column, size int, pieces iter.Seq[[]byte]) {
-	if z.codec != format.Zstd || size > zpage.LargestPage || entries.Slots() <= sampledEntries || NeedsSearch(entries) {
+	knowsMatches := z.codec == format.Zstd || z.matchesSnappy && entries.Leaf.Width == 0
+	if !knowsMatches || size > zpage.LargestPage || entries.Slots() <= sampledEntries || needsSearch(z.codec, entries) {
 		s.packed = codec.CompressPieces(z.codec, s.packed[:0], size, pieces)
+		return
+	}
+	if z.codec == format.Snappy {
+		s.packed = binary.AppendUvarint(s.packed[:0], uint64(size))
+		for piece := range pieces {
+			s.packed = zpage.AppendSnappy(s.packed, nil, piece)
+		}
 		return
 	}
 	f := z.begin(s.packed, nil, size)
@@ -116,14 +132,22 @@ func (z *compressor) compressEntries(s *pageScratch, entries *columnar.Column, s
 }
 
 // NeedsSearch reports whether Zstandard must search in values like the first of these, as it must in prose. They are flat, with no NULL.
-func NeedsSearch(values *columnar.Column) bool {
+func NeedsSearch(values *columnar.Column) bool { return needsSearch(format.Zstd, values) }
+
+func needsSearch(c format.CompressionCodec, values *columnar.Column) bool {
 	n, size := fit(plainBytes(values), 0, min(values.Slots(), sampledEntries), sampledBytes)
 	if size > sampledBytes {
 		return true
 	}
 	sample := values.Present(0, n, nil)
 	plain := appendPlain(nil, &sample)
-	f := zpage.Begin(nil, new(zpage.Column), nil, len(plain))
-	f.Plain(plain, values.Leaf.Width)
-	return float64(len(codec.Compress(format.Zstd, nil, plain))) < searchPaysInSample*float64(len(f.End()))
+	var matched []byte
+	if c == format.Snappy {
+		matched = zpage.AppendSnappy(nil, nil, plain)
+	} else {
+		f := zpage.Begin(nil, new(zpage.Column), nil, len(plain))
+		f.Plain(plain, values.Leaf.Width)
+		matched = f.End()
+	}
+	return float64(len(codec.Compress(c, nil, plain))) < searchPaysInSample*float64(len(matched))
 }

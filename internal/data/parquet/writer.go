@@ -159,7 +159,7 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 	}
 	for i := range gw.columns {
 		c, leaf := &gw.columns[i], &w.schema.Leaves[i]
-		*c = columnWriter{compressor: compressor{codec: w.codec}, leaf: leaf, basic: w.basic, pageBytes: pageBytes, scratch: &gw.scratch, everRepeats: no}
+		*c = columnWriter{compressor: compressor{codec: w.codec, matchesSnappy: w.codec == format.Snappy && !w.basic}, leaf: leaf, basic: w.basic, pageBytes: pageBytes, scratch: &gw.scratch, everRepeats: no}
 		c.mayIndex, c.indexer.Limits = !w.plain && leaf.Physical != format.Boolean && !w.unique[leaf.Path[0]], limits
 		switch mayMatch := w.codec == format.Zstd && mayRepeat(leaf); {
 		case !c.mayIndex || w.basic || w.bare:

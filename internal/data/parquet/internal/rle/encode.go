@@ -100,7 +100,7 @@ func appendIndexes(dst []byte, values []int32, width int) []byte {
 			continue
 		}
 		n := 8
-		for n < min(len(values), longestPacked) && !(mayStartRun(values[n:]) && startsRun(values[n:], width)) {
+		for n < min(len(values), longestPacked) && !(mayStartRun(values[n:], width) && startsRun(values[n:], width)) {
 			n += 8
 		}
 		dst = append(mem.Grow(dst, 1+n/8*width+bitpack.PaddingInt32), byte(n/8<<1|1))
@@ -127,9 +127,9 @@ func appendPacked(dst []byte, values []int32, width int) []byte {
 	return dst
 }
 
-// mayStartRun rules out nearly every start at little cost, and so is well predicted. It misses some runs of two and three.
-func mayStartRun(v []int32) bool {
-	return len(v) > 8 && mem.Bit(v[0] == v[1])+mem.Bit(v[3] == v[4])+mem.Bit(v[6] == v[7]) >= 2
+// mayStartRun rules out nearly every start at little cost, and so is well predicted. Narrow values are often equal, but their runs must be longer.
+func mayStartRun(v []int32, width int) bool {
+	return len(v) > 8 && mem.Bit(v[0] == v[1])+mem.Bit(v[3] == v[4])+mem.Bit(v[6] == v[7]) > mem.Bit(width <= 8)
 }
 
 // startsRun reports whether the first of v are better written as a run than packed.

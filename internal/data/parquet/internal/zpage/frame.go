@@ -10,6 +10,7 @@
 //	literals.go   Huffman codes for the bytes that no match covers
 //	sequences.go  the matches, in the format's codes
 //	fse.go        the tables for those codes
+//	snappy.go     the same matches of strings in Snappy's format
 //
 // Five kernels are in assembly for amd64. Each has a twin in Go that gives the same bytes.
 package zpage
@@ -54,9 +55,7 @@ type Frame struct {
 
 var frames = sync.Pool{New: func() any { return &Frame{place: 1} }}
 
-// Begin starts to append a frame to dst. The page has size bytes, at most LargestPage, and begins with some levels.
-func Begin(dst []byte, c *Column, levels []byte, size int) *Frame {
-	const magic, withContentSize, leastWindowLog = 0xfd2fb528, 2 << 6, 17
+func takeFrame(size int) *Frame {
 	if size > LargestPage {
 		panic("zpage: the page is too large")
 	}
@@ -64,9 +63,17 @@ func Begin(dst []byte, c *Column, levels []byte, size int) *Frame {
 	if f.place > 1<<31 {
 		f.matcher, f.place = matcher{}, 1
 	}
+	f.first, f.end = f.place, f.place+uint32(size)
+	return f
+}
+
+// Begin starts to append a frame to dst. The page has size bytes, at most LargestPage, and begins with some levels.
+func Begin(dst []byte, c *Column, levels []byte, size int) *Frame {
+	const magic, withContentSize, leastWindowLog = 0xfd2fb528, 2 << 6, 17
+	f := takeFrame(size)
 	windowLog := max(bits.Len(uint(max(size, 1)-1)), leastWindowLog)
 	dst = append(binary.LittleEndian.AppendUint32(dst, magic), withContentSize, byte(windowLog-10)<<3)
-	f.out, f.column, f.first, f.end = binary.LittleEndian.AppendUint32(dst, uint32(size)), c, f.place, f.place+uint32(size)
+	f.out, f.column = binary.LittleEndian.AppendUint32(dst, uint32(size)), c
 	c.levels.described, c.values.described = false, false
 	f.unmatched(levels, &c.levels)
 	return f

@@ -33,7 +33,7 @@ type scratch struct {
 func (f *Frame) Plain(plain []byte, width int) {
 	switch width {
 	case 0:
-		f.strings(plain)
+		f.strings(plain, f.addItems, f.Bytes)
 	case 4:
 		numbers(f, plain, mem.View[uint32](plain))
 	case 8:
@@ -66,7 +66,8 @@ func numbers[T uint32 | uint64](f *Frame, plain []byte, values []T) {
 	}
 }
 
-func (f *Frame) strings(plain []byte) {
+// strings finds the matches among plain strings. Any that is too long for one goes to addLong.
+func (f *Frame) strings(plain []byte, add func(items []item, literals []byte), addLong func([]byte)) {
 	if cap(plain)-len(plain) < slack {
 		f.plain = append(mem.Grow(f.plain[:0], len(plain)+slack), plain...)
 		plain = f.plain
@@ -82,10 +83,10 @@ func (f *Frame) strings(plain []byte) {
 		}
 		if n > 0 {
 			items := mem.Resize(&f.items, n)
-			f.addItems(items, f.matchTexts(plain[:start], texts[:n], items))
+			add(items, f.matchTexts(plain[:start], texts[:n], items))
 		} else {
 			start = lengthBytes + binary.LittleEndian.Uint32(plain)
-			f.Bytes(plain[:start])
+			addLong(plain[:start])
 		}
 		plain = plain[start:]
 	}
