@@ -1,6 +1,8 @@
 package columnar
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 )
@@ -40,8 +42,29 @@ func (c *Column) listsAreWhole(steps []pathStep) bool {
 		return true
 	}
 	element := elementLevels(steps)
-	for slot, rep := range c.Rep {
-		if rep > 0 && (slot == 0 || min(c.Def[slot], c.Def[slot-1]) < element[rep]) {
+	if c.Rep[0] > 0 {
+		return false
+	}
+	reps, defs, before := c.Rep[1:], c.Def[1:len(c.Rep)], c.Def
+	// Eight levels are compared at a time: taking n from one that has been given a top bit leaves that bit if the level is at least n.
+	const each, tops = 0x0101010101010101, 0x8080808080808080
+	atLeast := func(levels []byte, n uint8) uint64 {
+		return (binary.LittleEndian.Uint64(levels) | tops) - each*uint64(n)
+	}
+	if deepest := steps[len(steps)-1]; deepest.def < 0x80 && c.Leaf.MaxDef < 0x80 {
+		whole, broken := len(reps)&^7, uint64(0)
+		for depth := uint8(1); depth <= deepest.rep; depth++ {
+			for i := 0; i < whole; i += 8 {
+				broken |= atLeast(reps[i:], depth) &^ (atLeast(defs[i:], element[depth]) & atLeast(before[i:], element[depth]))
+			}
+		}
+		if broken&tops != 0 {
+			return false
+		}
+		reps, defs, before = reps[whole:], defs[whole:], before[whole:]
+	}
+	for i, rep := range reps {
+		if rep > 0 && min(defs[i], before[i]) < element[rep] {
 			return false
 		}
 	}
@@ -118,6 +141,9 @@ func (c *Column) agreesWith(other *Column, parent pathStep) bool {
 	if parent.rep == 0 && len(c.Def) == 0 && len(other.Def) == 0 {
 		return true
 	}
+	if c.Slots() == other.Slots() && bytes.Equal(c.Rep, other.Rep) && len(c.Def) == len(other.Def) && areEqualUpTo(c.Def, other.Def, parent.def) {
+		return true
+	}
 	ours, theirs := levelCursor{c, parent, 0, c.Slots()}, levelCursor{other, parent, 0, other.Slots()}
 	for {
 		if levels := ours.next(); levels != theirs.next() {
@@ -126,6 +152,18 @@ func (c *Column) agreesWith(other *Column, parent pathStep) bool {
 			return true
 		}
 	}
+}
+
+// areEqualUpTo reports whether two columns' levels are, if all above a limit count as that.
+func areEqualUpTo(a, b []byte, limit uint8) bool {
+	if bytes.Equal(a, b) {
+		return true
+	}
+	differs := 0
+	for i, level := range a {
+		differs |= min(int(level), int(limit)) ^ min(int(b[i]), int(limit))
+	}
+	return differs == 0
 }
 
 // A levelCursor goes through the levels that a column gives to one of its parents.
