@@ -53,6 +53,15 @@ TABLES = {
     "exons": """SELECT exon_chrom(i) AS chrom, exon_start(i) AS start, start + 40 + skewed(i, 'length', 600, 4)::INTEGER AS stop,
                 gene_of(i) AS gene, i AS exon_id FROM range({exons}) t(i)""",
     "hail_calls": f"SELECT {HAIL_KEY}, sample_id, copies FROM calls",
+    # As in a VCF file: a row for each site, with its annotations, and the genotypes of 100 samples.
+    "variants": """SELECT chrom, pos, ref, [alt, 'N'][:1 + (draw(site, 'third', 20) = 0)::INTEGER] AS alt,
+                   if(draw(site, 'filter', 10) = 0, ['LowQual'], ['PASS']) AS filter,
+                   {{'csq': [concat_ws('|', ['synonymous', 'missense', 'stop_gained'][1 + skewed(site * 8 + t, 'effect', 3, 3)],
+                                       gene_of(exon), 'T' || t) FOR t IN range(draw(site, 'transcripts', 5))]}} AS info,
+                   [{{'sample': sample_name(s), 'gt': ['0/0', '0/1', '1/1'][1 + skewed(site * 100 + s, 'gt', 3, 8)],
+                      'dp': draw(site * 100 + s, 'dp', 60)::INTEGER, 'gq': draw(site * 100 + s, 'gq', 99)::INTEGER}}
+                    FOR s IN range(100)] AS genotypes
+                   FROM known WHERE site % 20 = 0""",
     "hail_sites": f"SELECT {HAIL_KEY}, gene_of(exon) AS gene FROM known WHERE draw(site, 'coding', 10) < 4",
 }
 

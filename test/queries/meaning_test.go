@@ -70,6 +70,8 @@ var rangeSpellings = []string{
 	"least(a.e, b.e) - greatest(a.s, b.s) > 2",
 	"greatest(a.s, b.s) - least(a.e, b.e) < -2",
 	"abs(a.s - b.s) < 12",
+	"(a.s BETWEEN b.s AND b.e OR b.s BETWEEN a.s AND a.e)",
+	"(a.s BETWEEN b.s AND b.e OR a.e BETWEEN b.s AND b.e OR a.s < b.s AND b.e < a.e)",
 	"a.s - b.s BETWEEN -3 AND b.e - b.s",
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"lockstep/internal/engine/optimize"
 	"lockstep/locksteptest"
 )
 
@@ -98,6 +99,36 @@ func TestLongListsAreUnnestedInLittleMemory(t *testing.T) {
 		_, err := j.start(t, "SELECT len(range(a * 1000000000)) FROM t", locksteptest.Options{Ranks: 1}).Wait()
 		if !strings.Contains(fmt.Sprint(err), "give the workers more memory") {
 			t.Errorf("a list of billions: %v", err)
+		}
+	})
+}
+
+func TestOnlyTheMembersOfElementsThatAreUsedAreRead(t *testing.T) {
+	withTables(t, nested, func(j judge) {
+		const s, g, dp = "[0 0 0]", "[0 0 1]", "[0 0 2]"
+		for text, want := range map[string]string{
+			"SELECT c.dp FROM t, unnest(g) _(c)":                                                  dp,
+			"SELECT count(*) FROM t, unnest(g) _(c)":                                              s,
+			"SELECT c.s, st.p FROM t, unnest(g) _(c) WHERE c.dp > 1":                              "[0 0] [1 0 0] [1 0 2]",
+			"SELECT (SELECT max(c.g[1]) FROM unnest(g) _(c) WHERE c.dp > 1) FROM t":               g + " " + dp,
+			"SELECT sum(len(list_filter(g, lambda c: len(c.g) > 1))) FROM t":                      "[0 0 1 0]",
+			"SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM unnest(g) _(c) WHERE c.s = 'n1')": s,
+			"SELECT g, c.dp FROM t, unnest(g) _(c)":                                               "",
+			"SELECT list_filter(g, lambda c: c.dp > 1) FROM t":                                    "",
+			"SELECT [c.dp + y.a FOR c IN x.g] AS v FROM t x JOIN t y ON x.a = y.k + 1":            "",
+		} {
+			bound, err := j.bind(text)
+			must(t, err)
+			result, err := optimize.Plan(bound, j.schemas, func(scans []*optimize.Scan) error {
+				for _, s := range scans {
+					s.Rows, s.FieldBytes = 12, func(int) float64 { return 8 }
+				}
+				return nil
+			})
+			if must(t, err); fmt.Sprint(result.Scans[0].Members) != "["+want+"]" {
+				t.Errorf("%s reads %v, not %s", text, result.Scans[0].Members, want)
+			}
+			j.answersEach(t, locksteptest.Options{Ranks: 2}, text)
 		}
 	})
 }

@@ -88,3 +88,13 @@ func TestAWindowsTiesGoByTheValuesOfTheRows(t *testing.T) {
 		}
 	})
 }
+
+// The table is large enough for the rows behind each partition's first to be dropped before the sort.
+func TestTheFirstRowsOfPartitionsAreFoundAmongNulls(t *testing.T) {
+	withTables(t, events(100_000), func(j judge) {
+		j.answersEach(t, locksteptest.Options{Ranks: 2}, `SELECT * FROM t QUALIFY row_number() OVER (PARTITION BY p, id // 900 ORDER BY x DESC, id) = 1
+			SELECT id, dense_rank() OVER w FROM t WINDOW w AS (PARTITION BY id // 30 ORDER BY s NULLS FIRST) QUALIFY rank() OVER w <= 1
+			SELECT id, count(*) OVER (w ROWS BETWEEN 1 PRECEDING AND 3 FOLLOWING) FROM t WINDOW w AS (PARTITION BY p ORDER BY id) QUALIFY rank() OVER w < 2
+			SELECT DISTINCT ON (p) p, id FROM t ORDER BY p, l DESC, id`)
+	})
+}

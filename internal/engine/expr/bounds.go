@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"strconv"
+
+	"lockstep/internal/data/columnar/mem"
 )
 
 // opposites has the inequalities, each with the one that is true where it is false.
@@ -11,17 +13,26 @@ var opposites = map[Op]Op{OpLess: OpGreaterEqual, OpLessEqual: OpGreater, OpGrea
 
 // Inequalities returns some that are true wherever a condition is, unless they fail. It knows the other ways to spell a range:
 // a = b, NOT (a < b OR c > d), and for integers a - b <= c, abs(a - b) <= c and greatest(a, b) <= least(c, d).
-func (e *Expr) Inequalities() []*Expr { return e.inequalities(true) }
+// Of an OR it finds those between the two sides of a join, given which columns the first has.
+func (e *Expr) Inequalities(ofFirst func(column int) bool) []*Expr {
+	return e.inequalities(true, ofFirst)
+}
 
-func (e *Expr) inequalities(holds bool) (all []*Expr) {
+func (e *Expr) inequalities(holds bool, ofFirst func(int) bool) (all []*Expr) {
 	switch {
 	case e.Op == OpNot:
-		return e.Args[0].inequalities(!holds)
+		return e.Args[0].inequalities(!holds, ofFirst)
 	case holds && (e.Op == OpAnd || e.Op == OpTrueIfFails), !holds && e.Op == OpOr:
 		for _, arg := range e.Args {
-			all = append(all, arg.inequalities(holds)...)
+			all = append(all, arg.inequalities(holds, ofFirst)...)
 		}
 		return all
+	case e.Op == OpOr, e.Op == OpAnd:
+		var arms [][]*Expr
+		for _, arg := range e.Args {
+			arms = append(arms, arg.inequalities(holds, ofFirst))
+		}
+		return slices.Concat(hull(arms, ofFirst), hull(arms, func(column int) bool { return !ofFirst(column) }))
 	case holds && e.Op == OpEqual:
 		return []*Expr{test(OpLessEqual, e.Args...), test(OpGreaterEqual, e.Args...)}
 	case opposites[e.Op] == "":
@@ -47,6 +58,30 @@ func (e *Expr) inequalities(holds bool) (all []*Expr) {
 	}
 	return append(all, e)
 }
+
+// hull returns an inequality that holds if those of any arm do, if each arm has one whose lesser operand is of one side and the greater of the other.
+func hull(arms [][]*Expr, isLesser func(column int) bool) []*Expr {
+	isOf := func(e *Expr, lesser bool) bool {
+		columns := e.Columns()
+		return len(columns) > 0 && !slices.ContainsFunc(columns, func(column int) bool { return isLesser(column) != lesser })
+	}
+	var lows, highs []*Expr
+	for _, arm := range arms {
+		i := slices.IndexFunc(arm, func(e *Expr) bool {
+			low := mem.Bit(outcomes[e.Op]&greater != 0)
+			return isOf(e.Args[low], true) && isOf(e.Args[1-low], false) && (lows == nil || isAlike(e.Args[0].Type, lows[0].Type))
+		})
+		if i < 0 {
+			return nil
+		}
+		low := mem.Bit(outcomes[arm[i].Op]&greater != 0)
+		lows, highs = append(lows, arm[i].Args[low]), append(highs, arm[i].Args[1-low])
+	}
+	return []*Expr{must(Call(OpLessEqual, must(Call("least", lows...)), must(Call("greatest", highs...))))}
+}
+
+// isAlike reports whether values of two types can be compared without rounding.
+func isAlike(a, b Type) bool { return a.Equal(b) || a.Kind.isInteger() && b.Kind.isInteger() }
 
 // atMost returns inequalities that hold if low is at most high, plus or minus a margin.
 func atMost(low, high *Expr, op Op, margin *Expr) (all []*Expr) {

@@ -145,7 +145,8 @@ func (e *Expr) constantText() (text string, ok bool) {
 
 type compiler struct {
 	input  *columnar.Schema
-	chunks *chunker // nil for a constant
+	chunks *chunker     // nil for a constant
+	leaves map[int]bool // that are read, of the fields that have several
 	// given, if not nil, stands for every input: rows are places in it.
 	given *vector
 	// These say that a node above is computed only once, or once for each entry of a dictionary.
@@ -154,7 +155,16 @@ type compiler struct {
 	elements *spread
 }
 
-func newCompiler(input *columnar.Schema, trees ...*Expr) (c compiler, err error) {
+func newCompiler(input *columnar.Schema, trees ...*Expr) (compiler, error) {
+	c, err := newBlindCompiler(input, trees...)
+	for i := 0; i < len(trees) && err == nil && len(input.Leaves) > len(input.Fields); i++ {
+		c.reads(trees[i].Paths())
+	}
+	return c, err
+}
+
+// newBlindCompiler returns one that has yet to be told what it reads.
+func newBlindCompiler(input *columnar.Schema, trees ...*Expr) (c compiler, err error) {
 	for _, e := range trees {
 		e.Walk(func(n *Expr) bool {
 			if n.Op != OpColumn {
@@ -168,7 +178,7 @@ func newCompiler(input *columnar.Schema, trees ...*Expr) (c compiler, err error)
 			return false
 		})
 	}
-	return compiler{input: input, chunks: newChunker(trees...)}, err
+	return compiler{input: input, chunks: newChunker(trees...), leaves: map[int]bool{}}, err
 }
 
 func (c compiler) layout(path []int) *layout {

@@ -39,8 +39,14 @@ func layoutOf(field columnar.Field, column int) *layout {
 	return build(stored, typeOf(stored), 0, 0)
 }
 
-// reader returns the kernel for a field or a member of type t. It touches only that one's columns.
-func (l *layout) reader(t Type) kernel {
+// reader returns the kernel for a field or a member of type t. It touches only the columns that are wanted, and leaves the vectors of the others empty.
+func (l *layout) reader(t Type, wanted func(column int) bool) kernel {
+	var leaves []int
+	for i := l.first; i < l.end; i++ {
+		if wanted(i) {
+			leaves = append(leaves, i)
+		}
+	}
 	var r struct {
 		leafReader
 		starts []int32
@@ -54,11 +60,8 @@ func (l *layout) reader(t Type) kernel {
 			return v
 		}
 		v.ints = r.ints
-		for i := l.first; i < l.end; i++ {
+		for _, i := range leaves {
 			c, slots := &columns[i], rows
-			if c.Unread {
-				continue
-			}
 			if c.Leaf.MaxRep > 0 {
 				slots = convert(mem.Resize(&r.starts, len(rows)), c.Starts, rows)
 			}

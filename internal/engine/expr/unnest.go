@@ -18,12 +18,27 @@ type Unnester struct {
 }
 
 // NewUnnester prepares some lists for batches of a schema. With outer, a row that has no elements gives a row of NULLs.
-func NewUnnester(lists []*Expr, outer bool, input *columnar.Schema) (*Unnester, error) {
-	c, err := newCompiler(input, lists...)
+// The values are columns and their members. Those columns are the element of each list, and then the first one's position.
+func NewUnnester(lists, values []*Expr, outer bool, input *columnar.Schema) (*Unnester, error) {
+	c, err := newBlindCompiler(input, lists...)
 	if err != nil {
 		return nil, err
 	}
+	c.reads(UnnestedPaths(lists, values))
 	return &Unnester{kernels: c.compileAll(lists), chunks: c.chunks, least: mem.Bit(outer), lists: make([]*vector, len(lists))}, nil
+}
+
+// UnnestedPaths returns the Paths that an Unnester reads.
+func UnnestedPaths(lists, values []*Expr) (paths [][]int) {
+	parts := make([][][]int, len(lists)+1)
+	for _, value := range values {
+		path := value.Path()
+		parts[path[0]] = append(parts[path[0]], path[1:])
+	}
+	for i, list := range lists {
+		paths = append(paths, pathsOf(list, partsOfList(parts[i]))...)
+	}
+	return paths
 }
 
 // Each calls give with the row of b that each result is of, for about so many rows or bytes at a time. Give can then use the Writers.
@@ -79,8 +94,7 @@ func (v *vector) length(i int) int {
 	return v.ends[i] - v.starts[i]
 }
 
-// Writer returns what appends a value for each row that is being given to the leaves of the Field of its type.
-// The value is a column or a member of one. The columns are the element of each list, and then the first one's position.
+// Writer returns what appends one of the values for each row that is being given to the leaves of the Field of its type.
 func (u *Unnester) Writer(value *Expr) func(dst []columnar.Column) {
 	path, w := value.Path(), newWriter(value.Type)
 	picked, padded, null := new(vector), newVector(value.Type), oneNull(value.Type)

@@ -28,7 +28,7 @@ type Node struct {
 	// Sort has Keys, a Limit or both. With only a Limit, it keeps the order of an input that is sorted.
 	Sort *plan.Order `json:",omitempty"`
 	// Window gives the rows of one input, in no order, with the results of its calls.
-	Window *expr.Window `json:",omitempty"`
+	Window *Window `json:",omitempty"`
 	// Offset is how many of the rows within a Sort's Limit are left out.
 	Offset int64 `json:",omitempty"`
 	// Values has no input. It has a list of constants for each field.
@@ -46,6 +46,14 @@ type Node struct {
 	Either *int64 `json:",omitempty"`
 	// Holding is what is known of the set that it needs.
 	Holding Holding `json:",omitzero"`
+}
+
+// A Window has about so many Partitions.
+type Window struct {
+	expr.Window
+	Partitions float64
+	// OnlyFirst says that it may leave out any rows but the first peers of each partition. Its calls are then all ranks.
+	OnlyFirst bool `json:",omitempty"`
 }
 
 // A Gather has a Merge or a Sort, and its set's Scale.
@@ -67,8 +75,6 @@ type Holding struct {
 	Samplings int `json:",omitempty"`
 	// Weighed says that an aggregate is known to have room for the values of each group, or a window for each partition.
 	Weighed bool `json:",omitempty"`
-	// Partitions is the estimate of a window's.
-	Partitions float64 `json:",omitempty"`
 	// Tried is how many pairs of a join have been too few for a limit.
 	Tried float64 `json:",omitempty"`
 }

@@ -23,11 +23,13 @@ func (c *cutter) lowerWindow(n *Node) {
 		c.spool(in)
 		return
 	}
-	w, size := n.Window, c.size(in)
+	w, size := &n.Window.Window, c.size(in)
 	rows, most := max(size.Rows, c.size(in.spine()[0]).Rows, in.spine()[0].Scan.Read), c.largestPartition(w, size)
 	switch isOfWhole := func(call *expr.WindowCall) bool { return call.Aggregate != nil && call.Frame == [2]expr.Bound{} }; {
 	case rows > min(most, tinyRows) && !slices.ContainsFunc(w.Calls, func(call *expr.WindowCall) bool { return !isOfWhole(call) }):
 		c.joinAggregates(n)
+	case n.Window.OnlyFirst && size.Rows > max(tinyRows, rowsToAFirst*n.Window.Partitions):
+		keepFirst(n)
 	case n.Holding.Lopsided:
 		c.inSegments(n)
 	case rows <= most || n.Holding.Weighed:
@@ -58,13 +60,32 @@ func (c *cutter) largestPartition(w *expr.Window, in Size) float64 {
 	return min(most, max(slowRows, segmentCost*in.Rows/float64(c.Ranks)))
 }
 
+// rowsToAFirst is how many a partition must have for a grouping and a join to cost less than sorting them.
+const rowsToAFirst = 8
+
+// keepFirst drops the rows of a window that are behind the best value that their partition has for its first key.
+func keepFirst(n *Node) {
+	in, w := n.Inputs[0], *n.Window
+	key, width := w.Order[0], len(in.fields().Fields)
+	first := must(expr.NewAggregate(map[bool]expr.Op{false: "min", true: "max"}[key.Descending], key.Value, nil))
+	joined := withAggregates(in, w.Partitions, w.Partition, []*expr.Aggregate{first})
+	leads := must(expr.Call(expr.OpNot, must(expr.Call(expr.OpDistinct, key.Value, expr.Column(width, key.Value.Type)))))
+	if key.NullsFirst {
+		leads = must(expr.Call(expr.OpOr, leads, must(expr.Call(expr.OpIsNull, key.Value))))
+	}
+	leading := &Node{Schema: joined.Schema, Size: Size{min(2*w.Partitions, in.Rows), joined.RowBytes}, Inputs: []*Node{joined}, Map: &plan.Operator{Filter: leads}}
+	n.Inputs[0] = &Node{Schema: in.Schema, Size: Size{leading.Rows, in.RowBytes}, Inputs: []*Node{leading}, Map: &plan.Operator{Project: &plan.Project{Fields: upTo(width)}}}
+	w.OnlyFirst = false
+	n.Window = &w
+}
+
 // joinAggregates takes a window whose calls are all aggregates of whole partitions. Those need no sort.
 func (c *cutter) joinAggregates(n *Node) {
 	var calls []*expr.Aggregate
 	for _, call := range n.Window.Calls {
 		calls = append(calls, call.Aggregate)
 	}
-	joined := withAggregates(n.Inputs[0], n.Holding.Partitions, n.Window.Partition, calls)
+	joined := withAggregates(n.Inputs[0], n.Window.Partitions, n.Window.Partition, calls)
 	joined.Schema = n.Schema
 	*n = *joined
 }
@@ -72,7 +93,7 @@ func (c *cutter) joinAggregates(n *Node) {
 // inSegments cuts the window's order into ranges by a sample, as a sort does. The rows are spooled with their segments, since equal ones get theirs by luck.
 func (c *cutter) inSegments(n *Node) {
 	const toARank = 16 // one for each bucket
-	w, in := n.Window, n.Inputs[0]
+	w, in := &n.Window.Window, n.Inputs[0]
 	size, keys, fields := c.size(in), w.Keys(), in.columns()
 	if w.SeesTies() {
 		keys = append(keys, plan.SortKey{Value: expr.Whole(fields...)})

@@ -51,7 +51,7 @@ func (o *optimizer) joinRows(n *node) float64 {
 	if len(n.conditions) > 0 {
 		pairs *= unsampled
 	}
-	if isRange(n.conditions) {
+	if o.isRange(n) {
 		pairs = min(pairs, max(rows[left], rows[right]))
 	}
 	for side := range matched {
@@ -71,9 +71,9 @@ func (o *optimizer) joinRows(n *node) float64 {
 	return pairs
 }
 
-// isRange reports whether some conditions have two bounds. Few intervals overlap, however many have the same key.
-func isRange(conditions []*expr.Expr) bool {
-	return len(conditions) > 0 && len(expr.And(conditions...).Inequalities()) >= 2
+// isRange reports whether the conditions of a join have two bounds. Few intervals overlap, however many have the same key.
+func (o *optimizer) isRange(n *node) bool {
+	return len(n.conditions) > 0 && len(expr.And(n.conditions...).Inequalities(func(c int) bool { return o.has(n.inputs[left], c) })) >= 2
 }
 
 // distinct estimates how many values some expressions have together, before any join drops rows.

@@ -30,7 +30,7 @@ type joinInput struct {
 }
 
 func (o *optimizer) lowerJoin(n *node, needed []int, padded bool) relation {
-	n.checkPairs()
+	o.checkPairs(n)
 	sides := o.joinInputs(n, union(needed, columnsOf(n.conditions...)), padded)
 	build, probe := sides[right], sides[left]
 	if probe.costToHold(n) < build.costToHold(n) {
@@ -86,9 +86,9 @@ const smallSide, mostPairs = 1 << 16, 1e12
 // ErrNoEquality says that a join would test too many pairs.
 var ErrNoEquality = errors.New("a join needs an equality between its two sides, unless one of them is small")
 
-func (n *node) checkPairs() {
+func (o *optimizer) checkPairs(n *node) {
 	a, b := n.inputs[left].rows, n.inputs[right].rows
-	if len(n.keys[left]) == 0 && !isRange(n.conditions) && min(a, b) > smallSide && a*b > mostPairs {
+	if len(n.keys[left]) == 0 && !o.isRange(n) && min(a, b) > smallSide && a*b > mostPairs {
 		panic(refusal{fmt.Errorf("%w: this one would test every pair of about %.0f and %.0f rows. If one side has far fewer, give it a LIMIT", ErrNoEquality, a, b)})
 	}
 }

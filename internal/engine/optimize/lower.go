@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/sql"
 )
 
 // A relation is a finished node, and where its rows have which columns.
@@ -220,10 +221,20 @@ func (o *optimizer) lowerGroups(n *node, needed []int, _ bool) relation {
 	for _, c := range results {
 		read = append(read, o.columns[c.Index].call.Inputs()...)
 	}
-	in := o.lower(n.inputs[0], columnsOf(read...), false)
+	in, early := o.lower(n.inputs[0], columnsOf(read...), false), func(e *expr.Expr) *expr.Expr { return e }
+	guards := func(c *expr.Expr) bool {
+		call := o.columns[c.Index].call
+		return call.Filter != nil && slices.ContainsFunc(call.Inputs(), (*expr.Expr).MayFail)
+	}
+	if n.inputs[0].op == scanning && members(pathsOf(read...)) != nil && !slices.ContainsFunc(results, guards) { // See readPartsOfLists.
+		columns := mapped(read, func(e *expr.Expr) *expr.Expr { return o.add(column{maker: n}, e.Type) })
+		in = o.compute(in, read).as(columnsOf(columns...))
+		early = func(e *expr.Expr) *expr.Expr { return sql.InTermsOf(e, read, columns) }
+	}
+	groups = mapped(groups, early)
 	spec, bytes := &plan.Aggregate{Groups: mapped(groups, in.bind)}, mapped(groups, in.bytesOf)
 	for _, c := range results {
-		call, size := o.columns[c.Index].call, 16.0
+		call, size := o.columns[c.Index].call.Rewrite(early), 16.0
 		if call.StateSize() != expr.FixedState {
 			size = in.bytesOf(call.Args[0])
 		}

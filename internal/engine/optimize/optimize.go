@@ -141,6 +141,7 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 	meaning.Describable(output, fields)
 	result.Meanings = mapped(output, meaning.Of)
 	result.Root = o.reshape(rows, output, fields).Node
+	o.readPartsOfLists(result.Root, map[*flow.Node]bool{})
 	result.narrowSums(meant)
 	return result, nil
 }

@@ -22,7 +22,7 @@ func (o *optimizer) lowerScan(n *node, needed []int, padded bool) relation {
 		s.Schema = s.Schema.Nullable(columnsOf(slices.DeleteFunc(slices.Clone(values), func(v *expr.Expr) bool { return !isColumn(v) })...)...)
 	}
 	place := placeIn(s.Fields)
-	s.Members = members(read, place)
+	s.Members = members(pathsOf(mapped(read, func(e *expr.Expr) *expr.Expr { return e.MapColumns(place) })...))
 	spec := plan.Scan{Table: s.number, Fields: s.Fields, Filter: s.Filter.MapColumns(place), Members: s.Members}
 	// Until it is returned, the columns of rows are the table's fields.
 	fields := mapped(s.Fields, func(f int) *expr.Expr { return expr.Column(f, expr.Type{}) })
@@ -58,21 +58,15 @@ func (s *scanned) cheapest() int {
 	return slices.Index(costs, slices.Min(costs))
 }
 
-// members returns the plan.Scan.Members for some expressions.
-func members(read []*expr.Expr, place func(field int) int) (shortest [][]int) {
-	var paths [][]int
-	(&expr.Expr{Args: read}).Walk(func(e *expr.Expr) bool {
-		path := e.Path()
-		if path != nil {
-			path[0] = place(path[0])
-			paths = append(paths, path)
-		}
-		return path == nil
-	})
+// pathsOf returns the parts of their input that some expressions read.
+func pathsOf(read ...*expr.Expr) [][]int { return slices.Concat(mapped(read, (*expr.Expr).Paths)...) }
+
+// members returns the plan.Scan.Members for some paths.
+func members(paths [][]int) (shortest [][]int) {
 	slices.SortFunc(paths, slices.Compare)
 	var last []int
 	for _, path := range paths {
-		if last != nil && len(last) <= len(path) && slices.Equal(last, path[:len(last)]) {
+		if last != nil && expr.Begins(path, last) {
 			continue
 		}
 		if last = path; len(path) > 1 {
@@ -80,4 +74,43 @@ func members(read []*expr.Expr, place func(field int) int) (shortest [][]int) {
 		}
 	}
 	return shortest
+}
+
+// readPartsOfLists has each scan leave out the members of elements that the operators right after it do not read.
+// A list that goes any further is read whole, since it may be sent or stored.
+func (o *optimizer) readPartsOfLists(n *flow.Node, seen map[*flow.Node]bool) {
+	if seen[n] {
+		return
+	}
+	seen[n] = true
+	var paths [][]int
+	switch m := n.Map; {
+	case m != nil && m.Unnest != nil:
+		paths = append(expr.UnnestedPaths(m.Unnest.Lists, m.Unnest.Values), mapped(m.Unnest.Kept, func(field int) []int { return []int{field} })...)
+	case m != nil && m.Compute != nil:
+		paths = pathsOf(m.Compute...)
+	}
+	scan := n
+	if paths != nil {
+		if scan = n.Inputs[0]; scan.Map != nil && scan.Map.Compute != nil && scan.Inputs[0].Scan != nil {
+			seen[scan], paths, scan = true, pathsBefore(scan.Map.Compute, paths), scan.Inputs[0]
+		}
+	}
+	if s := scan.Scan; s != nil && scan != n {
+		s.Members = members(append(paths, s.Filter.Paths()...))
+		o.scans[s.Table].Members = s.Members
+	}
+	for _, in := range n.Inputs {
+		o.readPartsOfLists(in, seen)
+	}
+}
+
+// pathsBefore returns those that a Compute reads, if some of its own are.
+func pathsBefore(values []*expr.Expr, after [][]int) (paths [][]int) {
+	for _, path := range after {
+		if v := values[path[0]]; isColumn(v) {
+			paths = append(paths, append([]int{v.Index}, path[1:]...))
+		}
+	}
+	return append(paths, pathsOf(slices.DeleteFunc(slices.Clone(values), isColumn)...)...)
 }

@@ -81,7 +81,7 @@ func init() {
 			together: byItself, push: (*optimizer).pushUnnest, lower: (*optimizer).lowerUnnest,
 			rows: func(o *optimizer, n *node) float64 { return n.rows * o.elements(n) },
 		},
-		windowing: {together: (*node).partitionKeys, push: (*optimizer).pushThrough, rows: asMany, lower: (*optimizer).lowerWindow},
+		windowing: {together: (*node).partitionKeys, push: (*optimizer).pushWindow, rows: (*optimizer).windowRows, lower: (*optimizer).lowerWindow},
 		uniting: {
 			together: func(n *node) (scope, []*expr.Expr) { return allRowsIf(n.shared != 0) },
 			push:     (*optimizer).pushUnion, rows: asMany, lower: (*optimizer).lowerUnion, keepsRows: true,

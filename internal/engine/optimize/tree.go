@@ -37,6 +37,7 @@ type node struct {
 	order      plan.Order
 	offset     int64 // of a sort. Its limit counts these rows too
 	shared     int   // of a union: the place of the limit or the windows whose copies share its rows
+	onlyFirst  bool  // of a window: see flow.Window
 	reduces    bool  // of a semi join: it is there only for speed
 	empty      *bool // once it is known
 }

@@ -234,7 +234,8 @@ func (w windowed) byValue(offset *term, direction int) expr.Bound {
 // firstOfEach is DISTINCT ON: of the rows with equal keys, the first in an order.
 func (b *binder) firstOfEach(at int, rows Node, keys []*expr.Expr, order []SortKey) Node {
 	var w windowing
-	over := expr.Window{Partition: mapped(keys, func(key *expr.Expr) *expr.Expr { return groupKey(at, key) }), Order: order}
+	over := expr.Window{Partition: mapped(keys, func(key *expr.Expr) *expr.Expr { return groupKey(at, key) })}
+	over.Order = slices.DeleteFunc(order, func(key SortKey) bool { return slices.ContainsFunc(over.Partition, key.Value.Equal) })
 	isFirst := call(at, expr.OpEqual, b.addWindowCall(&w.late, over, rowNumber()), number(1))
 	return &Project{&Filter{w.onto(rows), isFirst}, rows.Columns(), rows.Columns()}
 }

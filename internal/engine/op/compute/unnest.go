@@ -50,7 +50,7 @@ func (u *Unnest) begin(want op.Want) stream.Reading {
 	}
 	leaves := u.in.LeavesOf(read.Fields)
 	return stream.Reading{Fields: read.Fields, Start: func(out *stream.Out) (stream.Worker, error) {
-		elements, err := expr.NewUnnester(u.Lists, u.Outer, u.in)
+		elements, err := expr.NewUnnester(u.Lists, u.Values, u.Outer, u.in)
 		if err != nil {
 			return stream.Worker{}, err
 		}

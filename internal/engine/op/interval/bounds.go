@@ -55,7 +55,7 @@ func Split(condition *expr.Expr, own int) (bounds Bounds, rest *expr.Expr) {
 	}
 	written := len(bounds)
 	for _, e := range others {
-		for _, implied := range e.Inequalities() {
+		for _, implied := range e.Inequalities(func(field int) bool { return field < own }) {
 			add(implied)
 		}
 	}
