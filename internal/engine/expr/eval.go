@@ -157,7 +157,7 @@ type compiler struct {
 
 func newCompiler(input *columnar.Schema, trees ...*Expr) (compiler, error) {
 	c, err := newBlindCompiler(input, trees...)
-	for i := 0; i < len(trees) && err == nil && len(input.Leaves) > len(input.Fields); i++ {
+	for i := 0; i < len(trees) && err == nil && input != nil && len(input.Leaves) > len(input.Fields); i++ {
 		c.reads(trees[i].Paths())
 	}
 	return c, err
