@@ -30,6 +30,9 @@ func (e *Expr) inequalities(holds bool, ofFirst func(int) bool) (all []*Expr) {
 	case e.Op == OpOr, e.Op == OpAnd:
 		var arms [][]*Expr
 		for _, arg := range e.Args {
+			if holds { // Equalities of different columns would give bounds that rule out little.
+				arg = test(OpAnd, slices.DeleteFunc(arg.Conjuncts(), func(c *Expr) bool { return c.Op == OpEqual })...)
+			}
 			arms = append(arms, arg.inequalities(holds, ofFirst))
 		}
 		return slices.Concat(hull(arms, ofFirst), hull(arms, func(column int) bool { return !ofFirst(column) }))
