@@ -136,11 +136,16 @@ func (x *Exchange) Lost(r wire.Rank) { x.do(func() { x.m.Lost(r) }) }
 // SetFar is Machine.SetFar.
 func (x *Exchange) SetFar(far []bool) { x.do(func() { x.m.SetFar(far) }) }
 
-// HasFar reports whether any rank's frames go through the store.
-func (x *Exchange) HasFar() bool {
+// Far returns for how many other ranks frames go through the store.
+func (x *Exchange) Far() (ranks int) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return slices.Contains(x.m.far, true)
+	for r, far := range x.m.far {
+		if far && wire.Rank(r) != x.self {
+			ranks++
+		}
+	}
+	return ranks
 }
 
 // Meet is Machine.Meet.

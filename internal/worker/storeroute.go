@@ -73,9 +73,11 @@ func (w *worker) runStoreRoute(ctx context.Context) {
 }
 
 // Latency returns about how long the route through the store makes a call take, or zero while it is not in use.
-func (r *Round) Latency() time.Duration {
-	if !r.Exchange.HasFar() {
-		return 0
+func (r *Round) Latency() time.Duration { return r.w.latency() }
+
+func (w *worker) latency() time.Duration {
+	if w.settings.Exchange == control.ViaStore {
+		return storeroute.RoundTrip(w.settings.Ranks)
 	}
-	return storeroute.RoundTrip(r.Settings.Ranks)
+	return w.stored.Latency(w.exchange.Far)
 }

@@ -157,7 +157,7 @@ func (o *overflow) judge(p *peer) (why string, onlyBulk bool) {
 	case l != nil && o.legs[p.index].overdue:
 		return slowness(l), false
 	case o.weakRelays && o.isLeftToRelays(p):
-		return weakRoute, !o.routes.isStranded(p)
+		return weakRoute, l != nil
 	case o.routes.isStranded(p) && (o.routes.tunnel(p) != nil || o.isLeftToRelays(p)):
 		return slowRelay, false
 	case o.routes.isStranded(p):
@@ -304,7 +304,9 @@ func (o *overflow) publish() {
 	}
 	using := make([]bool, o.roster.Ranks)
 	for r := range o.roster.Ranks {
-		using[r] = r != o.roster.self.Rank && taken[o.roster.peers[o.routes.Next(r)].index]
+		p := o.roster.peers[r]
+		isLinked := r == o.roster.self.Rank || p != nil && o.routes.direct(p) != nil // by a shortcut too
+		using[r] = !isLinked && taken[o.roster.peers[o.routes.Next(r)].index]
 	}
 	if !slices.Equal(using, o.using) {
 		o.using = using

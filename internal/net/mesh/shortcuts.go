@@ -54,12 +54,14 @@ func (n *node) onShortcut(p *peer, l *link) {
 	l.peer = p
 	n.monitor.startKeepAlive(l)
 	n.links.establish(l)
+	n.overflow.routeChanged()
 }
 
 func (n *node) onShortcutBroke(l *link) {
 	n.routes.setDirect(l.peer, nil)
 	n.dialer.effort(l.peer).failures = shortcutTries
 	n.forwarder.linkBroke(l)
+	n.overflow.routeChanged()
 }
 
 // shortcut returns the one that a frame should take, or nil.

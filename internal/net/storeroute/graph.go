@@ -29,7 +29,7 @@ type graph struct{ ranks, degree, hops int }
 // newGraph returns the graph in which an all-to-all takes the least time. Up to about 50 ranks that has one hop.
 func newGraph(ranks int) graph {
 	best := graph{ranks, ranks, 1}
-	cost := func(g graph) time.Duration { return g.oneWay() + time.Duration(g.hops)*hopPenalty }
+	cost := func(g graph) time.Duration { return g.oneWay(1) + time.Duration(g.hops)*hopPenalty }
 	for hops := 2; 1<<hops <= ranks; hops++ {
 		g := graph{ranks, 2, hops}
 		for math.Pow(float64(g.degree), float64(hops)) < float64(ranks) {
@@ -48,13 +48,13 @@ func (g graph) pause(writes, reads, pointers int) time.Duration {
 	return time.Duration(seconds * float64(g.ranks) * float64(time.Second))
 }
 
-// oneWay returns how long a frame may take while all ranks send to all.
-func (g graph) oneWay() time.Duration {
-	return time.Duration(g.hops) * (g.pause(1, g.degree, g.degree) + requestTime)
+// oneWay returns how long a frame may take while a share of all pairs send.
+func (g graph) oneWay(share float64) time.Duration {
+	return time.Duration(g.hops) * (time.Duration(share*float64(g.pause(1, g.degree, g.degree))) + requestTime)
 }
 
 // RoundTrip returns about how long a small request and its reply take, while all of so many ranks call all.
-func RoundTrip(ranks int) time.Duration { return 2 * newGraph(ranks).oneWay() }
+func RoundTrip(ranks int) time.Duration { return 2 * newGraph(ranks).oneWay(1) }
 
 // Shape returns how often a frame among so many ranks is written and read, and for how many ranks each writes.
 func Shape(ranks int) (hops, receivers int) {

@@ -35,9 +35,10 @@ func (e *LossError) Error() string {
 // while the frames that this rank passes on fill its memory. Those always leave, since writing waits for no reader.
 type reader struct {
 	*Route
-	woken     chan struct{}
-	memory    *semaphore.Weighted
-	delivered atomic.Int64
+	woken       chan struct{}
+	memory      *semaphore.Weighted
+	delivered   atomic.Int64
+	deliveredAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	waiting []route.Pointer
@@ -172,6 +173,7 @@ func (r *reader) unpack(data []byte, release func()) error {
 			if f.Kind.HasData() {
 				r.delivered.Add(int64(len(f.Payload)))
 			}
+			r.deliveredAt.Store(new(time.Now()))
 			f.Payload = append(wire.Buffer(len(f.Payload))[:0], f.Payload...)
 			r.config.Deliver(f)
 		}

@@ -11,6 +11,7 @@ package storeroute
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -244,6 +245,23 @@ func (r *Route) receiveLoss(from, about wire.Rank) {
 		}
 	})
 }
+
+// Latency returns about how long a call takes, if this rank's frames for so many others take the route.
+// It is zero unless frames have lately come this way, since those others may just be dead.
+func (r *Route) Latency(others func() int) time.Duration {
+	last := r.in.deliveredAt.Load()
+	if last == nil || time.Since(*last) > inUseFor+2*r.graph.oneWay(1) {
+		return 0
+	}
+	share := float64(others()) / float64(r.config.Ranks-1)
+	if share == 0 {
+		return 0
+	}
+	return 2 * r.graph.oneWay(share)
+}
+
+// inUseFor spans a program's pause between two exchanges.
+const inUseFor = 10 * time.Second
 
 // Delivered returns the bytes of batches, requests and replies that have come for this rank.
 func (r *Route) Delivered() int64 { return r.in.delivered.Load() }

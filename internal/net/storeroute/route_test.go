@@ -352,3 +352,21 @@ func TestFewLargeFramesAreHeldOnTheirWayToAndFromTheStore(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyRanksThatAnswerMakeTheRouteSlowAndAFewHardly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ranks = 70
+		j := newJob(t, ranks)
+		latency := func(far int) time.Duration { return j.workers[0].Latency(func() int { return far }) }
+		j.workers[1].stop()
+		j.send(0, 1, 0, 100)
+		if j.settle(); latency(1) != 0 {
+			t.Errorf("a dead rank makes it %v", latency(1))
+		}
+		j.send(5, 0, 0, 100)
+		time.Sleep(RoundTrip(ranks))
+		if latency(0) != 0 || latency(1) == 0 || latency(1) > RoundTrip(ranks)*2/3 || latency(ranks-1) != RoundTrip(ranks) {
+			t.Errorf("no rank makes it %v, one %v, and all %v", latency(0), latency(1), latency(ranks-1))
+		}
+	})
+}
