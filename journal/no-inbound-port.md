@@ -44,6 +44,12 @@ A relay prefers the highest epoch, and not the last to dial, since after a relay
 A certificate may have eight connections to a service, and the ninth closes the oldest. For a pass that would have let anyone who has read a spent invocation close the connection of the rank's holder, again and again.
 So a pass's ninth is refused, and a worker that has a rank calls with its own certificate.
 
+## What it costs
+
+Nothing that we could measure. On 32 machines, 1,000 workers joined tiny tables in 7.0 s through two relays, and in 6.8 s directly, one run each.
+With one relay killed while it had 500 of them, then 10 workers and then the coordinator, the answer was exact and 10 were replaced. [four-thousand-ranks.md](four-thousand-ranks.md) has the runs.
+Those links had no delay and no cap, so a laptop's slow uplink has not been tried.
+
 ## The rest
 
 - The submitter asks the rendezvous for its relays once, and puts them in the job's configuration. So a successor or a standby knows them even if the rendezvous is down by then. If the answer takes over 2 s and no worker has come, it starts another coordinator.
