@@ -68,10 +68,10 @@ func (s *Server) hold(_ context.Context, conn *tls.Conn, name identity.Name) {
 	s.hub.Hold(conn, listener.TCP(conn), name.Job)
 }
 
-func (s *Server) connect(ctx context.Context, conn *tls.Conn, name identity.Name) {
+func (s *Server) connect(_ context.Context, conn *tls.Conn, name identity.Name) {
 	defer s.calls.Add(-1)
 	if s.calls.Add(1)+s.Stats().Workers <= int64(s.maxWorkers) {
-		s.hub.Connect(ctx, conn, listener.TCP(conn), name.Job)
+		s.hub.Connect(conn, listener.TCP(conn), name.Job)
 	}
 }
 

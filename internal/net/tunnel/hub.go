@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -108,7 +107,7 @@ func (h *Hub) open(job wire.Job, except string, caller net.Addr) (_ *Stream, add
 }
 
 // Connect joins a caller to its job's coordinator, until either hangs up. conn runs over tcp, and has shown a certificate for job.
-func (h *Hub) Connect(ctx context.Context, conn net.Conn, tcp *net.TCPConn, job wire.Job) {
+func (h *Hub) Connect(conn net.Conn, tcp *net.TCPConn, job wire.Job) {
 	var first call
 	if wire.ReadMessage(socket.PatientReader{Conn: conn, Timeout: setupTimeout}, maxMessage, &first) != nil {
 		return
@@ -118,7 +117,7 @@ func (h *Hub) Connect(ctx context.Context, conn net.Conn, tcp *net.TCPConn, job 
 		stream, address, opened := h.open(job, first.Except, tcp.RemoteAddr())
 		if stream != nil {
 			_ = wire.WriteMessage(conn, answer{address}) // If it fails, so does the next read.
-			splice(ctx, conn, tcp, stream)
+			splice(conn, tcp, stream)
 			return
 		}
 		select {
@@ -131,12 +130,12 @@ func (h *Hub) Connect(ctx context.Context, conn net.Conn, tcp *net.TCPConn, job 
 }
 
 // splice copies both ways, and reports the caller's silences.
-func splice(ctx context.Context, conn net.Conn, tcp *net.TCPConn, stream *Stream) {
+func splice(conn net.Conn, tcp *net.TCPConn, stream *Stream) {
 	var down sync.WaitGroup
 	defer down.Wait()
 	down.Go(func() {
 		_, _ = io.CopyBuffer(conn, stream, make([]byte, maxData))
-		_ = tcp.Close()
+		_, _ = stream.Close(), tcp.Close()
 	})
 	buffer := make([]byte, maxData)
 	for wait := reportAfter; ; {
@@ -154,7 +153,7 @@ func splice(ctx context.Context, conn net.Conn, tcp *net.TCPConn, stream *Stream
 		case errors.Is(err, io.EOF):
 			stream.closeAs(ended)
 			return
-		case ctx.Err() != nil:
+		case errors.Is(err, net.ErrClosed): // If the stream is still open, the relay has done that.
 			stream.closeAs(dropped)
 			return
 		default:
