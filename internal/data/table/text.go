@@ -168,7 +168,6 @@ func (o *Opener) OpenText(ctx context.Context, f listing.File, held *Held) (_ *t
 type TextScan struct {
 	*text.Scan
 	ctx        context.Context
-	whole      *columnar.Schema
 	conversion *columnar.Conversion
 	options    parquet.ReadOptions
 }
@@ -185,11 +184,14 @@ func (o *Opener) ScanText(ctx context.Context, f listing.File, held *Held, from,
 	}
 	const rows, bytes, window = 8192, 4 << 20, 16 << 20
 	options.BatchRows, options.BatchBytes = cmp.Or(options.BatchRows, rows), cmp.Or(options.BatchBytes, bytes)
-	own := text.ScanOptions{ChunkBytes: chunkBytes, Window: cmp.Or(options.Window, window), RowBytes: options.RowBytes, Held: held.orNil()}
+	own := text.ScanOptions{
+		Schema: o.whole, Leaves: conversion.Converter(options.Fields, false).Leaves,
+		ChunkBytes: chunkBytes, Window: cmp.Or(options.Window, window), RowBytes: options.RowBytes, Held: held.orNil(),
+	}
 	if held != nil {
 		own.Window = 4 * heldPart
 	}
-	return &TextScan{file.Scan(ctx, from, to, own), ctx, o.whole, conversion, options}, nil
+	return &TextScan{file.Scan(ctx, from, to, own), ctx, conversion, options}, nil
 }
 
 // Next returns the next reader, or text.ErrEnd.
@@ -216,6 +218,6 @@ func (r *TextReader) Next(b *columnar.Batch) error {
 	}
 	rows := max(1, min(s.options.BatchRows, s.options.BatchBytes/(1+r.converter.AddedBytes)))
 	return r.converter.Convert(b, func(own *columnar.Batch) (int, error) {
-		return r.Read(s.ctx, own, s.whole, r.converter.Leaves, rows, s.options.BatchBytes)
+		return r.Read(s.ctx, own, rows, s.options.BatchBytes)
 	})
 }

@@ -207,6 +207,11 @@ func (c *cutter) drop(n, room int) {
 		room = 0
 	}
 	c.text = append(mem.Get(len(rest) + min(room+2*lastStep, 2*len(c.text)))[:0], rest...)
+	c.forget(n)
+}
+
+// forget is told that the text has lost so many bytes at its beginning.
+func (c *cutter) forget(n int) {
 	c.dropped, c.at, c.unquoted = c.dropped+int64(n), c.at-n, 0
 	if c.stop != unseen {
 		c.stop -= n

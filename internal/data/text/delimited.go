@@ -3,7 +3,6 @@ package text
 import (
 	"bytes"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"lockstep/internal/data/columnar"
@@ -92,8 +91,17 @@ func (d *delimited) addStrings(out *columnar.Column, text []byte, cells, rows []
 func (d *delimited) addScalars(c *column, text []byte, cells []extent, rows int) error {
 	width := c.leaf.Width
 	levels, slots := mem.Extend(&c.out.Def, rows), mem.Extend(&c.out.Data, rows*width)
+	takesShort := c.leaf.Kind == columnar.Int && width == 8 && (d.Null == "" || d.Null[0]-'0' > 9)
 	for i := range levels {
 		cell, slot := cells[i*d.Width], slots[i*width:][:width]
+		if takesShort && int(cell.from)+8 <= len(text) {
+			length, n := leadingDigits(little.Uint64(text[cell.from:]))
+			if length == cell.to-cell.from && length > 0 && (text[cell.from] != '0' || length == 1) {
+				levels[i] = 1
+				little.PutUint64(slot, n)
+				continue
+			}
+		}
 		if value := cell.of(text); d.isNull(value) {
 			levels[i] = 0
 			clear(slot)
@@ -159,7 +167,7 @@ func (s *Syntax) split(cells []extent, text []byte, row extent, quoted bool) (_ 
 // splitPlain appends the cells of a row that has no quotes. It may stop once there are so many.
 func (s *Syntax) splitPlain(cells []extent, text []byte, row extent, most int) []extent {
 	if !s.Runs {
-		return splitAt(cells, text, row, s.Delimiter, most)
+		return splitAt(cells, text, row, s.Delimiter, s.Delimiter, most)
 	}
 	for at, limit := row.from, len(cells)+most; at < row.to && len(cells) < limit; at++ {
 		from := at
@@ -171,25 +179,6 @@ func (s *Syntax) splitPlain(cells []extent, text []byte, row extent, most int) [
 		}
 	}
 	return cells
-}
-
-// splitAt appends the parts of a row between its delimiters. It may stop once there are so many.
-func splitAt(cells []extent, text []byte, row extent, delimiter byte, most int) []extent {
-	const ones, lows = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
-	from, at, pattern, limit := row.from, row.from, ones*uint64(delimiter), len(cells)+most
-	for ; at+8 <= row.to && len(cells) < limit; at += 8 {
-		word := little.Uint64(text[at:]) ^ pattern
-		for equal := ^((word&lows + lows) | word | lows); equal != 0; equal &= equal - 1 {
-			end := at + int32(bits.TrailingZeros64(equal)>>3)
-			cells, from = append(cells, extent{from, end}), end+1
-		}
-	}
-	for ; at < row.to && len(cells) < limit; at++ {
-		if text[at] == delimiter {
-			cells, from = append(cells, extent{from, at}), at+1
-		}
-	}
-	return append(cells, extent{from, row.to})
 }
 
 // readNames returns the names in the row that begins at an offset.

@@ -1,9 +1,13 @@
 package text
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+
+	"lockstep/internal/data/text/texttest"
 )
 
 // tabs has a tab for each space, and a space for each raised dot.
@@ -128,4 +132,59 @@ func TestALineOfJSONIsOneRow(t *testing.T) {
 		{"t.jsonl", `{"a":` + strings.Repeat("[", 1<<20), "error: line 1: the JSON is nested more than 64 deep"},
 		{"t.jsonl", "{}", "error: has no keys"},
 	})
+}
+
+// Short counts take a quicker way than other values, and records take another if no sample is wanted.
+func TestEachWayThroughAVCFGivesTheSame(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 5))
+	values := []string{"0", "7", "007", "12345678", "123456789", "-3", ".", "", "1,22", "1,.,3", ".,.", "4,", "0,1,2,3,4,5,6,7,8,9"}
+	var records []string
+	for pos := range 300 {
+		record := fmt.Sprintf("1 %d . A . . . DP=%d DP:AD:GT", pos, pos)
+		for range 700 {
+			record += " " + strings.Join([]string{values[r.IntN(8)], values[r.IntN(len(values))], "0/1"}[:3-pos%2*r.IntN(3)], ":")
+		}
+		records = append(records, record)
+	}
+	samples := " FORMAT"
+	for i := range 700 {
+		samples += fmt.Sprint(" s", i)
+	}
+	text := []byte(vcf("", samples, records...))
+	all := must(must(inspect("t.vcf", text)).rows(3))
+	if wide := must(must(inspect("t.vcf#types=genotypes.DP:int64,genotypes.AD:int64[]", text)).rows(1)); !slices.Equal(all, wide) {
+		t.Error("counts of 32 and of 64 bits differ")
+	}
+	for suffix, pack := range texttest.Packings(30_000) {
+		table := must(inspect("t.vcf"+suffix, pack(text)))
+		f, sites := must(table.open(0)), []string{}
+		for part := range int64(5) {
+			sites = append(sites, must(table.scan(f, part*f.Positions/5, (part+1)*f.Positions/5, 0, 1, 2, 3, 4, 5, 6, 7))...)
+		}
+		if !slices.EqualFunc(all, sites, func(row, site string) bool { return strings.HasPrefix(row, site+"|") }) {
+			t.Errorf("%q gives other sites", suffix)
+		}
+	}
+	for bad, want := range map[string]string{"DP=200\tDP:AD:GT\t": "line 203: the record has", "DP=x\tDP:AD:GT": `line 203: column "info.DP"`} {
+		table := must(inspect("t.vcf", []byte(strings.Replace(string(text), "DP=200\tDP:AD:GT", bad, 1))))
+		if _, err := table.scan(must(table.open(0)), 100, table.Files[0].Positions, 7); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %s, not %v", want, err)
+		}
+	}
+}
+
+func TestTheKernelFindsTheCellsThatItsTwinDoes(t *testing.T) {
+	r := rand.New(rand.NewPCG(6, 6))
+	for range 2000 {
+		text := make([]byte, 400)
+		for i, kinds := 0, 2+r.IntN(40); i < len(text); i++ {
+			text[i] = byte(r.IntN(kinds) * 128 / 3)
+		}
+		from := r.Int32N(399)
+		part, got, want := extent{from, from + 1 + r.Int32N(400-from)}, make([]extent, 400), make([]extent, 400)
+		n, next := findEnds(got, text, part, 3, 0, 42)
+		if m, after := findEndsInGo(want, text, part, 3, 0, 42); n != m || next != after || !slices.Equal(got, want) {
+			t.Fatalf("they differ on %v of %x", part, text)
+		}
+	}
 }

@@ -55,11 +55,11 @@ func (t testTable) open(file int) (*File, error) {
 
 // scan spells the rows of some positions, with all leaves unless some are given.
 func (t testTable) scan(f *File, from, to int64, leaves ...int) (rows []string, _ error) {
-	scan := f.Scan(context.Background(), from, to, ScanOptions{ChunkBytes: 50_000})
-	defer scan.Close()
 	if leaves == nil {
 		leaves = t.Schema.LeavesOf(nil)
 	}
+	scan := f.Scan(context.Background(), from, to, ScanOptions{Schema: t.Schema, Leaves: leaves, ChunkBytes: 50_000})
+	defer scan.Close()
 	b := &columnar.Batch{Columns: make([]columnar.Column, len(leaves))}
 	for {
 		chunk, err := scan.Next()
@@ -67,7 +67,7 @@ func (t testTable) scan(f *File, from, to int64, leaves ...int) (rows []string, 
 			return rows, nil
 		}
 		for err == nil {
-			if _, err = chunk.Read(context.Background(), b, t.Schema, leaves, 1000, 1<<20); err == nil {
+			if _, err = chunk.Read(context.Background(), b, 1000, 1<<20); err == nil {
 				err = columnar.CheckNesting(b, func(i int) *columnar.Leaf { return b.Columns[i].Leaf })
 				rows = append(rows, spell(b)...)
 			}

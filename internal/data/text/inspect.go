@@ -119,7 +119,7 @@ func (t *Table) weigh(ctx context.Context, files []Stored) error {
 	}
 	c := f.cut(ctx, span{to: f.Object.Size, window: 2 * smallestRead})
 	c.in.sure = 0
-	scan := &Scan{ctx: ctx, options: ScanOptions{ChunkBytes: windowBytes}, cutter: c}
+	scan := &Scan{ctx: ctx, options: ScanOptions{Schema: t.Schema, Leaves: t.Schema.LeavesOf(nil), ChunkBytes: windowBytes}, cutter: c}
 	defer scan.Close()
 	chunk, err := scan.Next()
 	if err != nil {
@@ -127,7 +127,7 @@ func (t *Table) weigh(ctx context.Context, files []Stored) error {
 	}
 	defer chunk.Close()
 	b := columnar.NewBatch(t.Schema)
-	if rows, err := chunk.Read(ctx, b, t.Schema, t.Schema.LeavesOf(nil), chunk.Rows(), sampleBytes); err == nil {
+	if rows, err := chunk.Read(ctx, b, chunk.Rows(), sampleBytes); err == nil {
 		for i := range b.Columns {
 			t.LeafBytes[t.Schema.Leaves[i].Name()] = float64(b.Columns[i].RangeSize(0, rows)) / float64(rows)
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sort"
 	"sync"
 	"unicode/utf8"
 
@@ -44,6 +45,9 @@ func Open(ctx context.Context, s Stored, l *Layout, held store.Store) (*File, er
 
 // ScanOptions shape a Scan.
 type ScanOptions struct {
+	// Leaves are those of the table's Schema that are read, in the order of a batch's columns. Nothing else is parsed.
+	Schema *columnar.Schema
+	Leaves []int
 	// ChunkBytes is about the text of a chunk.
 	ChunkBytes int
 	// Window is the stored bytes to fetch at a time, of which a scan holds two. RowBytes, unless it is zero, bounds a row, as text and in a batch.
@@ -74,8 +78,13 @@ func (s *Scan) Next() (chunk *Chunk, err error) {
 		s.entered, err = true, c.enter(s.ctx)
 	}
 	for err == nil {
-		if chunk, err = c.next(s.options.ChunkBytes, s.options.ChunkBytes); err == nil && chunk.Rows() > 0 {
-			chunk.rowBytes = s.options.RowBytes
+		if s.wantsOnlySites() {
+			chunk, err = c.nextSites(s.options.ChunkBytes)
+		} else {
+			chunk, err = c.next(s.options.ChunkBytes, s.options.ChunkBytes)
+		}
+		if err == nil && chunk.Rows() > 0 {
+			chunk.options = &s.options
 			return chunk, nil
 		} else if err == nil {
 			chunk.Close()
@@ -97,7 +106,9 @@ type Chunk struct {
 	rows *[]extent
 	// The text begins so many bytes after that of a stored offset.
 	from, dropped int64
-	rowBytes      int
+	// origins, if the rows have been moved together, has that offset for each.
+	origins []int64
+	options *ScanOptions
 
 	read    int // rows so far
 	columns []*column
@@ -127,8 +138,8 @@ func (c *Chunk) Close() {
 }
 
 // Read replaces b's rows with the next: at most so many, and not many more than take so many bytes. It returns how many, or ErrEnd.
-// The columns of b are some leaves of the table's schema, in order, and the same in each call. Nothing else is parsed.
-func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, schema *columnar.Schema, leaves []int, rows, bytes int) (int, error) {
+func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, rows, bytes int) (int, error) {
+	schema, leaves := c.options.Schema, c.options.Leaves
 	if c.read == c.Rows() {
 		return 0, ErrEnd
 	}
@@ -152,7 +163,7 @@ func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, schema *columnar.Sc
 			err = c.checkSize(run, size-before)
 		}
 		if err != nil {
-			return 0, c.file.explain(ctx, c.from, c.dropped, err)
+			return 0, c.explain(ctx, err)
 		}
 		c.read += len(run)
 	}
@@ -164,12 +175,21 @@ func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, schema *columnar.Sc
 	return c.read - first, nil
 }
 
+func (c *Chunk) explain(ctx context.Context, err error) error {
+	dropped := c.dropped
+	if flawed, is := errors.AsType[*flaw](err); is && c.origins != nil {
+		row := sort.Search(c.Rows(), func(i int) bool { return int((*c.rows)[i].from) > flawed.at }) - 1
+		dropped = c.origins[row] - int64((*c.rows)[row].from)
+	}
+	return c.file.explain(ctx, c.from, dropped, err)
+}
+
 // checkSize is given the bytes that a run takes in a batch. A long row is a run by itself.
 func (c *Chunk) checkSize(run []extent, bytes int) error {
-	if len(run) > 1 || c.rowBytes == 0 || bytes <= c.rowBytes {
+	if len(run) > 1 || c.options.RowBytes == 0 || bytes <= c.options.RowBytes {
 		return nil
 	}
-	return flawAt(run[0].from, "the row takes %d KiB, and a worker has room for %d: give the workers more memory", bytes>>10, c.rowBytes>>10)
+	return flawAt(run[0].from, "the row takes %d KiB, and a worker has room for %d: give the workers more memory", bytes>>10, c.options.RowBytes>>10)
 }
 
 // run returns the next rows before some row whose text stays in a core's first cache while one column after another is taken from it.

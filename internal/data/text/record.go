@@ -11,7 +11,9 @@ import (
 
 // records is the parser of a VCF.
 type records struct {
-	width int
+	// checked says that the records were seen to have that width before they lost their samples.
+	width   int
+	checked bool
 	// fields has the wanted column of each of the first cells, or nil. lacking are the wanted columns that no VCF has.
 	fields  [firstSample]*column
 	lacking []*column
@@ -20,13 +22,7 @@ type records struct {
 	info   keyed
 	values [][]byte // of one record, by member
 
-	genotype keyed
-	// samples are all names as one row of a column.
-	samples columnar.Column
-	// format is the last FORMAT. keys has the wanted member for each of its keys, or nil, up to the last that is wanted. absent are the others.
-	format []byte
-	keys   []*column
-	absent []*column
+	genotypes *genotypes // nil unless they are wanted, and there are any
 }
 
 // keyed finds the members of a struct by their keys.
@@ -71,13 +67,10 @@ func newRecords(f *File, fields []*column) parser {
 	if c := r.fields[infoCell]; c != nil {
 		r.info, r.values = keyedOf(c), make([][]byte, len(c.children))
 	}
-	if c := r.fields[formatCell]; c != nil {
-		r.genotype = keyedOf(c.children[0])
-		r.samples.Reset(r.genotype.children[0].leaf)
-		for _, name := range f.names[min(firstSample, len(f.names)):] {
-			r.samples.AppendBytes([]byte(name))
-		}
+	if c := r.fields[formatCell]; c != nil && f.Width > firstSample {
+		r.genotypes = newGenotypes(c.children[0], f.names[firstSample:])
 	}
+	r.checked = f.Width > firstSample && r.genotypes == nil
 	return r
 }
 
@@ -92,9 +85,18 @@ func (r *records) parse(text []byte, rows []extent) error {
 	return nil
 }
 
+func checkWidth(record []byte, width int) error {
+	if n := mem.Count(record, '\t') + 1; n != width {
+		return fmt.Errorf("the record has %d cells, and the header %d: %q", n, width, brief(record))
+	}
+	return nil
+}
+
 func (r *records) parseRow(text []byte, row extent) (err error) {
-	if n := mem.Count(row.of(text), '\t') + 1; n != r.width {
-		return fmt.Errorf("the record has %d cells, and the header %d: %q", n, r.width, brief(row.of(text)))
+	if !r.checked {
+		if err := checkWidth(row.of(text), r.width); err != nil {
+			return err
+		}
 	}
 	r.cells = splitFirst(r.cells[:0], text, row, firstSample+1)
 	for cell, c := range r.fields[:infoCell] {
@@ -108,10 +110,10 @@ func (r *records) parseRow(text []byte, row extent) (err error) {
 	if r.info.column != nil && err == nil {
 		err = r.parseInfo(r.cells[infoCell].of(text))
 	}
-	if genotypes := r.fields[formatCell]; genotypes != nil && r.width <= firstSample {
-		genotypes.empty(0)
-	} else if genotypes != nil && err == nil {
-		err = r.parseGenotypes(r.cells[formatCell].of(text), r.cells[firstSample].of(text))
+	if r.genotypes != nil && err == nil {
+		err = r.genotypes.parse(text, r.cells[formatCell], r.cells[firstSample])
+	} else if c := r.fields[formatCell]; c != nil {
+		c.empty(0)
 	}
 	return err
 }
@@ -190,86 +192,4 @@ func (r *records) addInfo() (err error) {
 		}
 	}
 	return nil
-}
-
-func (r *records) setFormat(format []byte) error {
-	r.format, r.keys, r.absent = append(r.format[:0], format...), r.keys[:0], wanted(r.genotype.children[1:])
-	for key := range bytes.SplitSeq(format, []byte{':'}) {
-		place, err := -1, error(nil)
-		if !isDot(key) {
-			place, err = r.genotype.find(key, 0)
-		}
-		var c *column
-		if place > 0 && r.genotype.children[place].isWanted() {
-			if c = r.genotype.children[place]; slices.Contains(r.keys, c) {
-				err = fmt.Errorf("FORMAT has %s twice", key)
-			}
-			r.absent = slices.DeleteFunc(r.absent, func(other *column) bool { return other == c })
-		}
-		if r.keys = append(r.keys, c); err != nil {
-			return err
-		}
-	}
-	for n := len(r.keys); n > 0 && r.keys[n-1] == nil && !r.genotype.isWhole; n-- {
-		r.keys = r.keys[:n-1]
-	}
-	return nil
-}
-
-// parseGenotypes appends a list with a struct for each sample. A sample may lack its last values.
-func (r *records) parseGenotypes(format, samples []byte) error {
-	if r.format == nil || !bytes.Equal(format, r.format) {
-		if err := r.setFormat(format); err != nil {
-			return err
-		}
-	}
-	n := r.width - firstSample
-	if names := r.genotype.children[0]; names.isWanted() {
-		names.beginList(names.def, n)
-		offsets, base := mem.Extend(&names.out.Offsets, n), len(names.out.Data)
-		for i, end := range r.samples.Offsets[1:] {
-			offsets[i] = base + end
-		}
-		names.out.Data = append(names.out.Data, r.samples.Data...)
-	}
-	for _, c := range r.absent {
-		c.nullList(n)
-	}
-	for at, rep := 0, uint8(0); at <= len(samples) && len(r.keys) > 0; rep = 1 {
-		end, err := r.parseSample(samples, at, rep)
-		if err != nil {
-			return err
-		}
-		at = end + 1
-	}
-	return nil
-}
-
-// parseSample takes the sample that begins at an offset, and returns where it ends.
-func (r *records) parseSample(samples []byte, at int, rep uint8) (end int, _ error) {
-	hasMore := true
-	for _, c := range r.keys {
-		from := at
-		for at < len(samples) && samples[at] != ':' && samples[at] != '\t' {
-			at++
-		}
-		if c != nil {
-			if err := c.addDotted(samples[from:at], ',', rep); err != nil {
-				return 0, err
-			}
-		}
-		if hasMore = at < len(samples) && samples[at] == ':'; hasMore {
-			at++
-		}
-	}
-	if !hasMore {
-		return at, nil
-	}
-	if r.genotype.isWhole {
-		return 0, fmt.Errorf("a sample has more values than its FORMAT, %q, has keys", brief(r.format))
-	}
-	if tab := bytes.IndexByte(samples[at:], '\t'); tab >= 0 {
-		return at + tab, nil
-	}
-	return len(samples), nil
 }

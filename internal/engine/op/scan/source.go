@@ -176,6 +176,9 @@ func (r *rows) Read(ctx context.Context, want op.Want, to ...op.Consumer) error 
 		options, batches = limits.forKeys(len(to)), new(op.Spares[columnar.Batch])
 	}
 	options.Fields = fields
+	if len(r.inputs) > 0 && r.inputs[0].Text != nil && want.GroupBytes == 0 {
+		options.SegmentBytes = min(options.SegmentBytes, cachedText)
+	}
 	all.scan = Start(ctx, r.inputs, options)
 	defer all.scan.Close()
 	err := op.Feed(ctx, to, func(ctx context.Context, c op.Consumer) error {

@@ -11,6 +11,9 @@ import (
 	"lockstep/internal/engine/split"
 )
 
+// cachedText is the most in a segment that becomes no row group. It is then still in a core's cache when it is parsed, and little memory is touched.
+const cachedText = 1 << 20
+
 // addText takes an input that is text, a chunk at a time. Its rows are numbered on from its first position, so a number may be another input's too.
 func (s *sender) addText(ctx context.Context, in *Input, o Options) error {
 	if _, err := in.open(ctx); err != nil {
