@@ -6,14 +6,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/gzip"
+
 	"lockstep/internal/data/columnar/mem"
-	"lockstep/internal/data/text/inflate"
 )
 
 // A block of bgzip is a gzip member of at most 64 KiB, stored and as text:
@@ -45,9 +45,12 @@ func checkLastBlock(ctx context.Context, s Stored) error {
 
 // bgzip is an unpacker. If damage hides a block from its search for the first, the reader of the range before fails, since it reads on into that block.
 type bgzip struct {
-	rawBytes
-	seeking bool
-	blocks  []block
+	in *fetcher
+	// raw has the stored bytes from the offset at on. It is the end of buffer.
+	raw, buffer []byte
+	at          int64
+	seeking     bool
+	blocks      []block
 }
 
 type block struct {
@@ -57,6 +60,20 @@ type block struct {
 }
 
 func (z *bgzip) reached() int64 { return z.at }
+
+// hold makes raw have at least so many bytes, unless the file ends first.
+func (z *bgzip) hold(n int) error {
+	if len(z.raw) >= n || z.in.at == z.in.Object.Size {
+		return nil
+	}
+	z.buffer = mem.Grow(append(z.buffer[:0], z.raw...), 2*n)
+	room := z.buffer[len(z.buffer):][:min(int64(2*n), z.in.Object.Size-z.in.at)]
+	read, err := io.ReadAtLeast(z.in, room, min(n-len(z.buffer), len(room)))
+	z.raw = z.buffer[:len(z.buffer)+read]
+	return err
+}
+
+func (z *bgzip) drop(n int) { z.raw, z.at = z.raw[n:], z.at+int64(n) }
 
 func (z *bgzip) seek() error {
 	err := z.hold(largestBlock + bgzipHeader)
@@ -131,10 +148,10 @@ func (z *bgzip) inflate() error {
 	var running sync.WaitGroup
 	for share := range slices.Chunk(z.blocks, max(len(z.blocks)/runtime.GOMAXPROCS(0), leastShare)) {
 		running.Go(func() {
-			d := decoders.Get().(*inflate.Decoder)
-			defer decoders.Put(d)
+			i := inflaters.Get().(*inflater)
+			defer inflaters.Put(i)
 			for n := range share {
-				share[n].err = share[n].inflate(d)
+				share[n].err = i.inflate(&share[n])
 			}
 		})
 	}
@@ -147,16 +164,26 @@ func (z *bgzip) inflate() error {
 	return nil
 }
 
-var decoders = sync.Pool{New: func() any { return new(inflate.Decoder) }}
+type inflater struct {
+	in     bytes.Reader
+	gzip   gzip.Reader
+	beyond [1]byte
+}
 
-func (b *block) inflate(d *inflate.Decoder) (err error) {
-	in, trailer, at := b.stored[bgzipHeader:len(b.stored)-gzipTrailer], b.stored[len(b.stored)-gzipTrailer:], 0
-	for d.Reset(0); err == nil && !d.Final; {
-		at, err = d.Block(b.text, at, in)
+var inflaters = sync.Pool{New: func() any { return new(inflater) }}
+
+func (i *inflater) inflate(b *block) error {
+	i.in.Reset(b.stored)
+	if err := i.gzip.Reset(&i.in); err != nil {
+		return err
 	}
-	// A length that is too large could hide whole blocks behind this one's text.
-	if err == nil && (at < len(b.text) || (d.Bit+7)/8 < len(in) || crc32.ChecksumIEEE(b.text) != binary.LittleEndian.Uint32(trailer)) {
+	i.gzip.Multistream(false)
+	if _, err := io.ReadFull(&i.gzip, b.text); err != nil {
+		return err
+	}
+	// The end brings the check of its sum. A length that is too large could hide whole blocks behind this one's text.
+	if _, err := io.ReadFull(&i.gzip, i.beyond[:]); !errors.Is(err, io.EOF) || i.in.Len() > 0 {
 		return errChecksum
 	}
-	return err
+	return nil
 }

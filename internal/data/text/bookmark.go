@@ -2,30 +2,30 @@ package text
 
 import (
 	"context"
-	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
 	"sync"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/zeebo/xxh3"
 )
 
 // A bookmark is all that it takes to go on inflating a gzip file from the beginning of a deflate block.
 // Without them, each round would inflate all that earlier rounds have, and a file could take more than a worker's life to reach its end.
 type bookmark struct {
-	blockStart
-	Window []byte
+	// After is the place of the block before.
+	After int64
+	// Member is the offset of the first block of its gzip member. Sum is the CRC-32 of the member's text so far.
+	Member int64
+	Sum    uint32
+	flate.InflateCheckpoint
+
+	isWhole bool // it has its Window
 }
 
-type blockStart struct {
-	// Bit is where the block begins in the file. After is the place of the block before.
-	Bit, After int64
-	// Sum and Length are as in the trailer of its gzip member, of the text so far.
-	Sum, Length uint32
-}
-
-func (b *blockStart) place() int64 { return b.Bit / 8 }
+func (b *bookmark) place() int64 { return b.Member + b.CompressedOffset }
 
 // nearby is so many stored bytes that inflating them takes about as long as a request.
 const nearby = 1 << 20
@@ -40,7 +40,7 @@ func (b *bookmarks) add(mark *bookmark) {
 	const most = 64
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.kept = append(slices.DeleteFunc(b.kept, func(other *bookmark) bool { return other.Bit == mark.Bit }), mark)
+	b.kept = append(slices.DeleteFunc(b.kept, func(other *bookmark) bool { return other.After == mark.After }), mark)
 	b.kept = b.kept[max(len(b.kept)-most, 0):]
 }
 
@@ -48,7 +48,7 @@ func (b *bookmarks) before(offset int64) (best *bookmark) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, mark := range b.kept {
-		if mark.After < offset && (best == nil || mark.Bit > best.Bit) {
+		if mark.After < offset && (best == nil || mark.After > best.After) {
 			best = mark
 		}
 	}
@@ -69,8 +69,7 @@ func (f *File) hintGroup() string {
 // keep gives the job a bookmark, named by its After, with a checksum.
 func (f *File) keep(ctx context.Context, mark *bookmark) {
 	if f.Hints != nil {
-		data, _ := binary.Append(nil, little, mark.blockStart) // It has only numbers.
-		data = append(data, mark.Window...)
+		data, _ := json.Marshal(mark) // It has only numbers and bytes.
 		f.Hints.Put(ctx, f.hintGroup(), fmt.Sprint(mark.After), little.AppendUint64(data, xxh3.Hash(data)))
 	}
 }
@@ -94,10 +93,8 @@ func (f *File) bookmarkBefore(ctx context.Context, offset int64) *bookmark {
 		return own
 	}
 	mark, data := new(bookmark), f.Hints.Get(ctx, f.hintGroup(), fmt.Sprint(best))
-	n, err := binary.Decode(data, little, &mark.blockStart)
-	if end := len(data) - 8; err != nil || end < n || little.Uint64(data[end:]) != xxh3.Hash(data[:end]) || mark.After != best {
+	if end := len(data) - 8; end < 0 || little.Uint64(data[end:]) != xxh3.Hash(data[:end]) || json.Unmarshal(data[:end], mark) != nil || mark.After != best {
 		return own
 	}
-	mark.Window = data[n : len(data)-8]
 	return mark
 }

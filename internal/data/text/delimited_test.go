@@ -1,11 +1,15 @@
 package text
 
 import (
+	"cmp"
+	"encoding/csv"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 func TestAFileAsPeopleSaveItGivesWhatACleanOneDoes(t *testing.T) {
@@ -111,4 +115,29 @@ func TestADoubleIsTheNearest(t *testing.T) {
 			t.Fatalf("%s is read as %v (%v)", text, got, ok)
 		}
 	}
+}
+
+// The library changes CRLF within quotes, and knows no NULL, so neither is compared.
+func FuzzWhatTheStandardLibraryReadsGivesItsCells(f *testing.F) {
+	f.Add("a,\"b\"\"\n,\",\n\n1,,\"\"\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		records, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+		if err != nil || len(records) == 0 || len(records[0]) < 2 || !utf8.ValidString(text) || strings.ContainsAny(text, "\r\x00\\\ufeff") || strings.HasPrefix(text, "BZh") {
+			return
+		}
+		var want []string
+		for _, cells := range records {
+			for i := range cells {
+				cells[i] = cmp.Or(cells[i], "~")
+			}
+			want = append(want, strings.Join(cells, "|"))
+		}
+		table, err := inspect("t.csv#delim=,&quote=\"&header=false&skip=0&empty=keep&types=string", []byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := table.rows(3); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%q gives %q, not %q: %v", text, got, want, err)
+		}
+	})
 }

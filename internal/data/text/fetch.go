@@ -94,25 +94,3 @@ func (f *fetcher) close() {
 	f.cancel()
 	f.pending.Wait()
 }
-
-// rawBytes are the stored bytes that an unpacker has fetched and not yet used.
-type rawBytes struct {
-	in *fetcher
-	// raw begins at the offset at. It is the end of buffer.
-	raw, buffer []byte
-	at          int64
-}
-
-// hold makes raw have at least so many bytes, unless the file ends first.
-func (r *rawBytes) hold(n int) error {
-	if len(r.raw) >= n || r.in.at == r.in.Object.Size {
-		return nil
-	}
-	r.buffer = mem.Grow(append(r.buffer[:0], r.raw...), 2*n)
-	room := r.buffer[len(r.buffer):][:min(int64(2*n), r.in.Object.Size-r.in.at)]
-	read, err := io.ReadAtLeast(r.in, room, min(n-len(r.buffer), len(room)))
-	r.raw = r.buffer[:len(r.buffer)+read]
-	return err
-}
-
-func (r *rawBytes) drop(n int) { r.raw, r.at = r.raw[n:], r.at+int64(n) }

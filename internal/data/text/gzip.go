@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -9,133 +10,142 @@ import (
 	"io"
 	"time"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
 
-	"lockstep/internal/data/text/inflate"
+	"lockstep/internal/data/columnar/mem"
 )
 
-const gzipMagic = "\x1f\x8b"
+const (
+	gzipMagic     = "\x1f\x8b"
+	deflateWindow = 32 << 10
+)
 
 var errChecksum = errors.New("its text does not have its checksum")
 
 // gunzip is an unpacker. It leaves a bookmark where its range begins, for another reading of that, and where it ends, for the next range.
 type gunzip struct {
-	rawBytes
-	file *File
-	span span
+	in       *fetcher
+	buffered *bufio.Reader
+	file     *File
+	span     span
 
-	decoder inflate.Decoder
-	header  gzip.Reader
-	// now has what is known at the beginning of the block that is being read, but its Sum and Length are of the member's text so far.
-	now    bookmark
-	inside bool // a member
-	// window has the member's last text.
-	window []byte
-	// last is the place of the last text. kept is when and where it last gave the job a bookmark.
-	last   int64
+	header gzip.Reader
+	flate  io.Reader // nil between members
+	// member, sum and length are the member's offset, and the CRC-32 and the length of its text so far.
+	member int64
+	sum    uint32
+	length int64
+	// place is that of the block which is being read, and last that of the last text. ended is set during the read that ends a block.
+	place, last int64
+	ended       *bookmark
+	// kept is when and where it last gave the job a bookmark.
 	kept   time.Time
 	keptAt int64
 }
 
 func (f *File) openGzip(ctx context.Context, s span) source {
-	const textAtOnce = 256 << 10
-	z := &gunzip{file: f, span: s, window: make([]byte, 0, inflate.Window+textAtOnce), kept: time.Now()}
-	if mark := f.bookmarkBefore(ctx, s.from); mark != nil {
-		z.now, z.inside, z.window, z.at, z.keptAt = *mark, true, append(z.window, mark.Window...), mark.place(), mark.place()
-		z.decoder.Reset(int(mark.Bit % 8))
+	z, mark := &gunzip{file: f, span: s, kept: time.Now()}, f.bookmarkBefore(ctx, s.from)
+	if mark != nil {
+		z.member, z.sum, z.length, z.place, z.last = mark.Member, mark.Sum, mark.UncompressedOffset, mark.place(), mark.After
 	}
-	z.in = newFetcher(ctx, f.storedFor(s), z.at, s.to, s.window)
+	z.in, z.keptAt = newFetcher(ctx, f.storedFor(s), z.place, s.to, s.window), z.place
+	if z.buffered = bufio.NewReaderSize(z.in, 2*smallestRead); mark != nil {
+		z.beginBlocks(flate.WithResumeFrom(mark.InflateCheckpoint))
+	}
 	return source{z, z.in}
 }
 
-func (z *gunzip) reached() int64 { return max(z.now.place(), z.last+1) }
+func (z *gunzip) reached() int64 { return max(z.place, z.last+1) }
 
-func (z *gunzip) more(text []byte, want int, _ int64) ([]byte, int64, error) {
-	for {
-		fresh, err := z.read(want)
-		if err != nil || len(fresh) > 0 && z.last >= z.span.from {
-			return append(text, fresh...), z.last, err
-		}
-		if err := z.in.ctx.Err(); err != nil {
-			return text, z.last, err
-		}
+func (z *gunzip) offset() int64 { return z.in.at - int64(z.buffered.Buffered()) }
+
+// beginBlocks makes each read give the text of one block only.
+func (z *gunzip) beginBlocks(options ...flate.ReaderOpt) {
+	z.flate = flate.NewReaderOpts(z.buffered, append(options, flate.WithPartialBlock(), flate.WithEobCallback(z.endBlock))...)
+}
+
+func (z *gunzip) endBlock(next flate.InflateCheckpoint) {
+	mark := &bookmark{After: z.place, Member: z.member, InflateCheckpoint: next}
+	if mark.Window = nil; z.crosses(mark, z.span.from) || z.crosses(mark, z.span.to) || z.isDue(mark) {
+		mark.Window, mark.isWhole = bytes.Clone(next.Window), true
+	}
+	if z.ended = mark; next.UncompressedOffset == z.length { // No text is waiting, so the read goes on into the next block.
+		z.pass()
 	}
 }
 
-// read gives about so many bytes of one block's text, or none.
-func (z *gunzip) read(want int) ([]byte, error) {
-	if err := z.hold(smallestRead); err != nil {
-		return nil, err
-	}
-	if !z.inside {
-		return nil, z.beginMember()
-	}
-	if len(z.window) > cap(z.window)/2 {
-		z.window = append(z.window[:0], z.window[len(z.window)-inflate.Window:]...)
-	}
-	from := len(z.window)
-	end, err := z.decoder.Block(z.window[:min(from+want, cap(z.window))], from, z.raw)
-	z.window = z.window[:end]
-	z.drop(z.decoder.Bit / 8)
-	fresh := z.window[from:]
-	z.decoder.Bit, z.last = z.decoder.Bit%8, z.now.place()
-	z.now.Sum, z.now.Length = crc32.Update(z.now.Sum, crc32.IEEETable, fresh), z.now.Length+uint32(len(fresh))
-	switch {
-	case errors.Is(err, inflate.ErrRoom), errors.Is(err, inflate.ErrInput) && z.in.at < z.in.Object.Size:
-		return fresh, nil
-	case err != nil:
-		return nil, z.in.damaged(z.at, err)
-	case z.decoder.Final:
-		return fresh, z.endMember()
-	}
-	z.beginBlock()
-	return fresh, nil
+func (z *gunzip) crosses(mark *bookmark, offset int64) bool {
+	return mark.After < offset && offset <= mark.place()
 }
 
-func (z *gunzip) beginMember() error {
-	if len(z.raw) == 0 {
-		return ErrEnd
-	}
-	rest := bytes.NewReader(z.raw)
-	if err := z.header.Reset(rest); err != nil {
-		return z.in.damaged(z.at, err)
-	}
-	z.drop(len(z.raw) - rest.Len())
-	z.inside, z.window, z.now.Sum, z.now.Length = true, z.window[:0], 0, 0
-	z.decoder.Reset(0)
-	z.beginBlock()
-	return nil
-}
-
-func (z *gunzip) endMember() error {
-	z.drop((z.decoder.Bit + 7) / 8)
-	if err := z.hold(gzipTrailer); err != nil {
-		return err
-	}
-	if len(z.raw) < gzipTrailer {
-		return z.in.damaged(z.at, io.ErrUnexpectedEOF)
-	}
-	if binary.LittleEndian.Uint32(z.raw) != z.now.Sum || binary.LittleEndian.Uint32(z.raw[4:]) != z.now.Length {
-		return z.in.damaged(z.at, errChecksum)
-	}
-	z.drop(gzipTrailer)
-	z.inside = false
-	return nil
-}
-
-// beginBlock leaves a bookmark if one is wanted here. The job gets one now and then, so that no worker has to begin far before where another has been.
-func (z *gunzip) beginBlock() {
+// isDue reports whether the job should get a bookmark: now and then, so that no worker has to begin far before where another has been.
+func (z *gunzip) isDue(mark *bookmark) bool {
 	const interval = time.Second
-	z.now.After, z.now.Bit = z.now.place(), 8*z.at+int64(z.decoder.Bit)
-	crosses := func(offset int64) bool { return z.now.After < offset && offset <= z.at }
-	isDue := z.at-z.keptAt > nearby && time.Since(z.kept) > interval
-	if !isDue && !crosses(z.span.from) && !crosses(z.span.to) {
+	return mark.place()-z.keptAt > nearby && (z.crosses(mark, z.span.to) || time.Since(z.kept) > interval)
+}
+
+// pass goes on to the next block, once all text of the one that has ended is counted.
+func (z *gunzip) pass() {
+	mark := z.ended
+	if mark.Sum, z.place, z.ended = z.sum, mark.place(), nil; !mark.isWhole {
 		return
 	}
-	mark := z.now
-	mark.Window = bytes.Clone(z.window[max(len(z.window)-inflate.Window, 0):])
-	if z.file.marks.add(&mark); isDue || crosses(z.span.to) && z.at-z.keptAt > nearby {
-		z.kept, z.keptAt = time.Now(), z.at
-		z.in.pending.Go(func() { z.file.keep(z.in.outer, &mark) })
+	if z.file.marks.add(mark); z.isDue(mark) {
+		z.kept, z.keptAt = time.Now(), z.place
+		z.in.pending.Go(func() { z.file.keep(z.in.outer, mark) })
 	}
+}
+
+func (z *gunzip) more(text []byte, _ int, _ int64) ([]byte, int64, error) {
+	text = mem.Grow(text, deflateWindow)
+	for {
+		n, err := z.read(text[len(text):][:deflateWindow])
+		if err != nil {
+			return text, z.place, err
+		}
+		if n > 0 && z.last >= z.span.from {
+			return text[:len(text)+n], z.last, nil
+		}
+		if err := z.in.ctx.Err(); err != nil {
+			return text, z.place, err
+		}
+	}
+}
+
+// read gives some text of one block, or none. The decoder never has more at a time than its window, which p must hold.
+func (z *gunzip) read(p []byte) (int, error) {
+	if z.flate == nil {
+		if z.offset() == z.in.Object.Size {
+			return 0, ErrEnd
+		}
+		if err := z.header.Reset(z.buffered); err != nil {
+			return 0, z.in.damaged(z.offset(), err)
+		}
+		z.member, z.place, z.sum, z.length = z.offset(), z.offset(), 0, 0
+		z.beginBlocks()
+	}
+	n, err := z.flate.Read(p)
+	z.sum, z.length, z.last = crc32.Update(z.sum, crc32.IEEETable, p[:n]), z.length+int64(n), z.place
+	if z.ended != nil {
+		z.pass()
+	}
+	if errors.Is(err, io.EOF) { // If that is the store's, so is the trailer's error.
+		z.flate, err = nil, z.readTrailer()
+	}
+	if err != nil {
+		return 0, z.in.damaged(z.offset(), err)
+	}
+	return n, nil
+}
+
+func (z *gunzip) readTrailer() error {
+	var trailer [gzipTrailer]byte
+	if _, err := io.ReadFull(z.buffered, trailer[:]); err != nil {
+		return err
+	}
+	if binary.LittleEndian.Uint32(trailer[:]) != z.sum || binary.LittleEndian.Uint32(trailer[4:]) != uint32(z.length) {
+		return errChecksum
+	}
+	return nil
 }

@@ -219,7 +219,7 @@ func (s *Summary) estimate(c *cutter, rows []extent, whole bool) {
 	}
 	stored := last.stored
 	if s.Packing == Gzip { // One block may be all that was read.
-		stored = c.in.unpacker.(*gunzip).at
+		stored = c.in.unpacker.(*gunzip).offset()
 	}
 	text := float64(last.text) * float64(size) / float64(stored)
 	s.Positions = max(int64((text-float64(s.Header))/s.RowText), s.Positions, size/mostStored+1)

@@ -8,7 +8,6 @@ import (
 	"io"
 
 	"lockstep/internal/data/columnar/mem"
-	"lockstep/internal/data/text/inflate"
 	"lockstep/store"
 )
 
@@ -49,7 +48,7 @@ func (f *File) open(ctx context.Context, s span) source {
 	}
 	in := newFetcher(ctx, f.storedFor(s), s.from, s.to, s.window)
 	if f.Packing == Bgzip {
-		return source{&bgzip{rawBytes: rawBytes{in: in, at: s.from}, seeking: s.from > 0}, in}
+		return source{&bgzip{in: in, at: s.from, seeking: s.from > 0}, in}
 	}
 	return source{plain{in}, in}
 }
@@ -110,7 +109,7 @@ func (f *fetcher) damaged(offset int64, err error) error {
 		return f.err
 	}
 	cause := fmt.Errorf("it is damaged (%w): copy or compress it again", err)
-	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.Is(err, inflate.ErrInput) {
+	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		cause, offset = errors.New("it is cut short: copy or compress it again"), f.Object.Size
 	}
 	return &Error{f.URL, fmt.Sprintf("byte %d", offset), cause}
