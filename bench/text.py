@@ -20,7 +20,7 @@ from collections.abc import Iterator
 
 import duckdb
 
-TURNS, SAMPLES = 3, 1000
+TURNS, SAMPLES = int(os.environ.get("TURNS", "3")), 1000
 Command = list[str]
 
 

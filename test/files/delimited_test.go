@@ -2,6 +2,7 @@ package files
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -133,5 +134,25 @@ func TestAnEstimateThatIsFarOffCostsOnlyTime(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestWorkersLeaveEachOtherBookmarksInAGzipFileUntilTheJobEnds(t *testing.T) {
+	p := newPlace(t, false)
+	want := p.export("t.csv", "SELECT i, md5(i::VARCHAR) AS hash FROM range(400000) t(i)", "FORMAT csv")
+	whole := texttest.Gzip(1<<16, p.read("t.csv"))
+	job := []string{"sql", "--table", "t=" + p.url("t.csv.gz"), "--workers", "2", "--rounds", "3", "SELECT * FROM t"}
+	bookmarks := func() int {
+		found, err := filepath.Glob(p.path("out/_lockstep/*/state/hints/*/*"))
+		p.must(err)
+		return len(found)
+	}
+	p.write("t.csv.gz", whole[:len(whole)-1])
+	if p.fails("it is cut short", job...); bookmarks() == 0 {
+		t.Error("the rounds before the last have left none")
+	}
+	p.write("t.csv.gz", whole)
+	if p.gives(want, append(p.dying(), job...)...); bookmarks() > 0 {
+		t.Error("a finished job has left some")
 	}
 }

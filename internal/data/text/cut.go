@@ -54,6 +54,9 @@ func (f *File) cut(ctx context.Context, s span) *cutter {
 // hold makes the text have so many bytes, unless the file ends first.
 func (c *cutter) hold(n int) (err error) {
 	for len(c.text) < n && !c.ended {
+		if len(c.text) > mostHeld {
+			return flawAt(0, "no row follows within %d MiB, which is the limit for a header or for comments", mostHeld>>20)
+		}
 		var place int64
 		before := len(c.text)
 		c.text, place, err = c.in.more(c.text, c.step, c.span.to)

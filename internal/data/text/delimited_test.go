@@ -92,6 +92,7 @@ func TestBadInputNamesItsPlace(t *testing.T) {
 		{"t.csv", "a,b\n1,\"x\n", "error: line 2: a quote is not closed"},
 		{"t.csv#types=a:int8", "a\n128\n", "error: line 2"},
 		{"t.csv#types=a:decimal(3,1)", "a\n1.25\n", "error: line 2"},
+		{"t.csv", strings.Repeat(",", 1<<20), "error: line 1: the row has more than 100000 cells"},
 		{"t.csv", "", "error: it is empty"},
 		{"t.csv", "\n\n", "error: it is empty"},
 		{"t.csv", "\xff\xfea\x00", "error: UTF-16"},

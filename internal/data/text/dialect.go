@@ -56,8 +56,15 @@ func (c *cutter) try(s Syntax, from int) (*trial, error) {
 			t.broken = t.broken || !errors.Is(err, ErrEnd)
 			break
 		}
+		if line := row.of(c.text); len(bytes.Trim(line, " ")) == 0 || c.isComment(line) {
+			at = next
+			continue
+		}
 		line := bytes.Clone(row.of(c.text))
 		cells, err := s.splitQuoted(nil, line, extent{0, int32(len(line))})
+		if len(cells) > mostCells {
+			return nil, flawAt(at, "the row has more than %d cells, which is the limit", mostCells)
+		}
 		r := trialRow{at: at, next: next, cells: make([]string, len(cells), len(cells)+1)}
 		for i, cell := range cells {
 			r.cells[i] = string(cell.of(line))
@@ -65,11 +72,10 @@ func (c *cutter) try(s Syntax, from int) (*trial, error) {
 		if err != nil {
 			r.cells = append(r.cells, string(line))
 		}
-		if at = next; len(bytes.Trim(line, " ")) == 0 || c.isComment(line) {
-			continue
-		}
-		if t.rows = append(t.rows, r); r.isComment() && counted == 0 {
-			from = at
+		if at, t.rows = next, append(t.rows, r); r.isComment() && counted == 0 {
+			if from = at; len(t.rows) > mostCells {
+				return nil, flawAt(r.at, "more than %d lines begin with #: if they are comments, %s", mostCells, advise("comment=#"))
+			}
 			continue
 		}
 		t.broken, counted = t.broken || err != nil, counted+1

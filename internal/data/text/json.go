@@ -170,6 +170,9 @@ func (o *jsonObserver) learn(s *shape, token string) error {
 			if err != nil {
 				return err
 			}
+			if len(s.children) >= mostCells && o.depth == 1 {
+				return fmt.Errorf("the rows have more than %d keys, which is the limit", mostCells)
+			}
 			return o.learn(s.member(string(name)), token)
 		})
 	case token == "[" && s.takeForm(columnar.List):

@@ -154,10 +154,10 @@ func unlessFlaw(err error) error {
 	return err
 }
 
-// splitQuoted appends a row's cells, without their quotes. It undoes escapes in place.
+// splitQuoted appends a row's cells, without their quotes. It undoes escapes in place. It stops once they are too many.
 func (s *Syntax) splitQuoted(cells []extent, text []byte, row extent) ([]extent, error) {
 	text = text[:row.to]
-	for at := int(row.from); ; at++ {
+	for at, limit := int(row.from), len(cells)+max(s.Width, mostCells)+2; len(cells) < limit; at++ {
 		first := s.afterSpaces(text, at)
 		if first == len(text) || text[first] != s.Quote {
 			from := at
@@ -173,9 +173,10 @@ func (s *Syntax) splitQuoted(cells []extent, text []byte, row extent) ([]extent,
 			cells = append(cells, extent{int32(first + 1), int32(first + 1 + s.unescape(text[first+1:closing]))})
 		}
 		if at == len(text) {
-			return cells, nil
+			break
 		}
 	}
+	return cells, nil
 }
 
 func (s *Syntax) afterSpaces(text []byte, at int) int {

@@ -42,7 +42,7 @@ func (c *cutter) nextSites(bytes int) (*Chunk, error) {
 			*chunk.rows = append(*chunk.rows, extent{int32(len(chunk.text) - len(site)), int32(len(chunk.text) - 1)})
 			chunk.origins = append(chunk.origins, c.dropped+int64(row.from))
 		}
-		if n := min(c.at, c.stop); len(c.text)-n < min(n, 2*int(row.to-row.from)) {
+		if n := min(c.at, c.stop); len(c.text)-n < min(n, max(2*int(row.to-row.from), firstStep)) {
 			c.text = append(c.text[:0], c.text[n:]...)
 			c.forget(n)
 		}

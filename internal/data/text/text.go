@@ -196,8 +196,10 @@ func placed[T int | int32](at T, err error) error {
 const (
 	// LongestRow is in bytes of text.
 	LongestRow = 64 << 20
-	// mostCells bounds the columns of a table, and the members of one of its structs.
-	mostCells = 1 << 20
+	// mostHeld bounds the text that a reader holds at once.
+	mostHeld = 4 * LongestRow
+	// mostCells bounds the columns of a table.
+	mostCells = 100_000
 	// longestQuoted bounds a quoted value that has a line end. So far a reader must look to know that it does not begin within one.
 	longestQuoted = 2 << 20
 )

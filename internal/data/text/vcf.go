@@ -113,7 +113,6 @@ func (h *vcfHeader) read(line []byte) error {
 }
 
 func beginVCF(c *cutter, l *Layout, _ *Options) (observer, error) {
-	const longestHeader = 4 * LongestRow
 	h := newVCFHeader()
 	for {
 		at := c.at
@@ -123,9 +122,7 @@ func beginVCF(c *cutter, l *Layout, _ *Options) (observer, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if c.at = next; next > longestHeader {
-			return nil, flawAt(at, "the header is longer than %d MiB, which is the limit", longestHeader>>20)
-		}
+		c.at = next
 		if line := row.of(c.text); bytes.HasPrefix(line, []byte("#CHROM")) {
 			l.Delimiter, l.Width, l.Header, l.NamesAt = '\t', bytes.Count(bytes.TrimRight(line, "\t"), []byte{'\t'})+1, int64(next), int64(at)
 			return h, placed(at, checkSamples(line))
