@@ -54,6 +54,9 @@ func (f *File) cut(ctx context.Context, s span) *cutter {
 // hold makes the text have so many bytes, unless the file ends first.
 func (c *cutter) hold(n int) (err error) {
 	for len(c.text) < n && !c.ended {
+		if len(c.text) > mostHeld {
+			return flawAt(0, "no row follows within %d MiB, which is the limit for a header or for comments", mostHeld>>20)
+		}
 		var place int64
 		before := len(c.text)
 		c.text, place, err = c.in.more(c.text, c.step, c.span.to)
@@ -207,6 +210,11 @@ func (c *cutter) drop(n, room int) {
 		room = 0
 	}
 	c.text = append(mem.Get(len(rest) + min(room+2*lastStep, 2*len(c.text)))[:0], rest...)
+	c.forget(n)
+}
+
+// forget is told that the text has lost so many bytes at its beginning.
+func (c *cutter) forget(n int) {
 	c.dropped, c.at, c.unquoted = c.dropped+int64(n), c.at-n, 0
 	if c.stop != unseen {
 		c.stop -= n
