@@ -149,7 +149,7 @@ The summary's `plan` line and the report's `notes.plan` and `notes.plan_reason` 
 
 ## The codec
 
-`--codec auto`, the default, writes Zstandard if the workers' links are clearly the limit, and otherwise Snappy. Zstandard's output is about a fifth smaller, for [a little more CPU](zstd-from-known-matches.md).
+`--codec auto`, the default, writes Zstandard if the workers' links are clearly the limit, and otherwise Snappy. Zstandard's output is about a fifth smaller, for [no more CPU](cheap-pages.md) unless it has prose.
 The same cost function decides, from the link's rate and burst and a worker's cores, which Lambda's functions need not be told. A link of unknown rate gets Snappy.
 All of a job's files have one codec, also if it is resumed elsewhere. The summary, `--dry-run` and the report's `notes.codec` name it. [The journal](output-codec.md) has the measurements.
 

@@ -13,7 +13,7 @@ And a join knows which partner each row has, so it knows every repeat.
 Package `zpage` writes the frames itself. It takes its Huffman tables from the library and keeps them from block to block. It builds the three FSE tables itself, since the library cannot interleave them.
 
 1. **No search.** A string is compared with two others: the one before, and the last with the same length and first 8 bytes. Numbers get Huffman codes alone, unless they come in runs.
-   One page in 32 is also given to the library. If that is 3% smaller, the library gets the next 31, as it does for prose.
+   One page in 32 is also given to the library. If that is 3% smaller, the library gets the next 31, as it does for prose. Trials are now [rarer](cheap-pages.md).
 2. **A partner is a plain value, and its repeat is a match.** A dictionary pays an index of 17 bits for every row. A match costs about 22, but a partner that comes once pays nothing.
    That wins while under about three quarters of the rows are repeats. A writer decides this for each chunk of numbers. For strings the planner decides, since fastparquet needs all files to agree.
 
