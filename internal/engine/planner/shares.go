@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
@@ -111,6 +112,23 @@ const (
 	// at a time, which takes dozens of requests.
 	wasteShare, wasteSeconds, leastWaste = 1.0 / 16, 0.4, 256 * plan.KiB
 )
+
+// worthFetching returns how many bytes of input a rank should hold at most. One morsel is being written, one is being asked for, and
+// the next are on their way. More would only be fresh memory, since the link that brings them has to bring the answers too.
+func worthFetching(shares []plan.Share) int64 {
+	const morsels, least = 3, 128 * plan.MiB
+	var largest int64
+	for _, share := range shares {
+		for _, m := range slices.Concat(share.Morsels...) {
+			var bytes int64
+			for _, piece := range m.Pieces {
+				bytes += piece.Bytes
+			}
+			largest = max(largest, bytes)
+		}
+	}
+	return max(morsels*largest, least)
+}
 
 // addPieces says which parts of which files each morsel of a round is. Work that reads only keys fetches nothing ahead.
 func (p *step) addPieces(task *plan.Task, shares []plan.Share) {

@@ -252,6 +252,7 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 		}
 	}
 	p.addPieces(&task, shares)
+	task.Sizes.Prefetch = min(task.Sizes.Prefetch, worthFetching(shares))
 	round.Label, round.Memory, round.Exchange, round.Least = p.label(), p.saved.Memory, p.saved.Exchange, p.leastFinishing()
 	round.Retry = p.catchesUp() || p.Progress.Tables[skew.Build].Open != nil
 	round.Common, err = exactjson.Marshal(task)
