@@ -55,6 +55,7 @@ An unfinished job is resumed only by the build that began it, so no saved bucket
 | Prefetch instructions, and a short loop for a new word | 16, 17 | 21, 22 | 11, 11 | 10, 12 |
 | Three kernels in assembly, of which the first prefetches for the next block | 15, 12 | 20, 18 | 9, 9 | 9, 8 |
 
+The first kernel then got a prefetch of the hash that the second compares. On a busier machine that took a wave from 28, 20 and 19 to 20, 16 and 15.
 What is left is memory. `PREFETCHT1` was no better than `T0`, nor blocks of 64 keys than 256.
 
 A `Picker` found a partner's entry with two dependent loads, the second to see whether the first was stale. Entries are now counted over all row groups, so that one load tells: 0.48 s of the rig's profile became 0.15.

@@ -128,8 +128,9 @@ func (s *Set) search(keys *key.Keys, row int, add bool) int32 {
 func (s *Set) settle(found []int32, keys *key.Keys, first int, add bool, rest *[blockKeys]uint8) []uint8 {
 	all, n := keys.Hashes, len(found)
 	hashes, next := all[first:][:n], all[min(first+n, len(all)-n):][:n]
-	if guess(found, hashes, next, s.buckets); keys.Words() {
-		confirm(found, hashes, s.Keys.Hashes[:max(s.Len(), 1)])
+	held := s.Keys.Hashes[:max(s.Len(), 1)]
+	if guess(found, hashes, next, s.buckets, held); keys.Words() {
+		confirm(found, hashes, held)
 	} else {
 		s.Keys.Prefetch(found)
 		for i, number := range found {

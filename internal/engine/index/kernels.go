@@ -12,8 +12,8 @@ import (
 const doubtful = None - 1
 
 // guessInGo gives each hash the number behind the first tag that matches at its home, or else None or doubtful.
-// It has the homes of the next ones, which are as many, brought to the cache.
-func guessInGo(found []int32, hashes, next []uint64, buckets []bucket) {
+// It has the homes of the next ones, which are as many, brought to the cache, and what held has for the numbers.
+func guessInGo(found []int32, hashes, next []uint64, buckets []bucket, held []uint64) {
 	for i, hash := range next {
 		found[i] = int32(home(hash, buckets))
 	}
@@ -27,6 +27,7 @@ func guessInGo(found []int32, hashes, next []uint64, buckets []bucket) {
 		}
 		found[i] = n
 	}
+	mem.Prefetch(held, found)
 }
 
 // confirmInGo makes doubtful the numbers that are those of other hashes. held is not empty.

@@ -7,7 +7,7 @@
 	SHRQ  $32, r; \
 	SHLQ  $5, r
 
-TEXT ·guess(SB), NOSPLIT, $0-96
+TEXT ·guess(SB), NOSPLIT, $0-120
 	MOVQ found_base+0(FP), DI
 	MOVQ hashes_base+24(FP), SI
 	MOVQ next_base+48(FP), R10
@@ -15,6 +15,7 @@ TEXT ·guess(SB), NOSPLIT, $0-96
 	MOVQ buckets_len+80(FP), R9
 	MOVQ $0x010101010101, R11
 	MOVQ $0x808080808080, R12
+	MOVQ held_base+96(FP), R15
 	XORQ R13, R13
 
 loop:
@@ -49,6 +50,8 @@ loop:
 	TESTQ      DX, DX
 	CMOVLEQ    AX, BX
 	MOVL       BX, (DI)(R13*4)
+	MOVLQSX    BX, BX
+	PREFETCHT0 (R15)(BX*8)
 	INCQ       R13
 	CMPQ       R13, found_len+8(FP)
 	JB         loop

@@ -2,8 +2,8 @@
 
 package index
 
-func guess(found []int32, hashes, next []uint64, buckets []bucket) {
-	guessInGo(found, hashes, next, buckets)
+func guess(found []int32, hashes, next []uint64, buckets []bucket, held []uint64) {
+	guessInGo(found, hashes, next, buckets, held)
 }
 
 func confirm(found []int32, hashes, held []uint64) { confirmInGo(found, hashes, held) }

@@ -19,8 +19,8 @@ func TestEachKernelDoesWhatItsTwinDoes(t *testing.T) {
 				t.Fatalf("%s gave %v, not %v", kernel, got, want)
 			}
 		}
-		guess(got, keys.Hashes, keys.Hashes, set.buckets)
-		guessInGo(want, keys.Hashes, keys.Hashes, set.buckets)
+		guess(got, keys.Hashes, keys.Hashes, set.buckets, set.Keys.Hashes)
+		guessInGo(want, keys.Hashes, keys.Hashes, set.buckets, set.Keys.Hashes)
 		same("guess")
 		confirm(got, keys.Hashes, set.Keys.Hashes[:max(set.Len(), 1)])
 		confirmInGo(want, keys.Hashes, set.Keys.Hashes[:max(set.Len(), 1)])
