@@ -74,6 +74,9 @@ The rig on an S3 server, with plain Zipf keys, as the slice has them. Peak resid
 Collecting takes under 1% of the CPU, since the heap has few pointers. Touching fresh memory took up to a fifth, so the smaller heap is no slower.
 A file that was read before the plan came stayed in memory for the whole job, 39 MB, since nobody took its first four bytes, and a callback on the job's context referred to it.
 
+A rank fetches at most three morsels or 128 MiB ahead. On a flat link that changes nothing, since the downlink never gets so far: at 400 Mbit/s the rig took 10.5 to 10.8 s without the bound, 10.4 to 10.5 with it, and 560 to 580 MB either way.
+It is for a burst or a fast link, which would bring a rank's whole share at once.
+
 ## Smaller changes
 
 Seconds of the rig's profile, of about 14 in all, unless it says otherwise.
