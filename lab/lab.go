@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/lab"
 	"lockstep/internal/lab/fault"
 	"lockstep/internal/lab/site"
+	"lockstep/internal/limits"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/platform/submit"
 	"lockstep/internal/proto/identity"
@@ -99,7 +100,7 @@ func (l Local) config(j lockstep.Job) (c lab.Config, err error) {
 		Worker: lab.Command{Path: j.Executable, Args: []string{string(identity.Worker)}},
 	}
 	if l.ModelAWS {
-		c.RelayRate = lab.MachineRate
+		c.RelayRate = limits.MachineRate
 	}
 	if l.Profile != "" {
 		c.Worker.Env = []string{role.ProfileVariable + "=" + store.Absolute(l.Profile)}

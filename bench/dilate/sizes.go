@@ -21,7 +21,7 @@ var shrunk = []string{
 	// The engine's other sizes.
 	"leastPiece", "leastWaste", "requestBytes", "cheapFetch", "RoomyColumn", "groupRows", "regroupRows",
 	// Parts of uploads and downloads.
-	"[sS]mallestPart", "[lL]argestPart", "[cC]hunkSize", "[aA]headPart", "[pP]rogressBytes",
+	"[sS]mallestPart", "[lL]argestPart", "[cC]hunkSize", "[aA]headPart", "[pP]rogressBytes", "?leastBurst",
 	// Memory that a worker touches whatever it needs.
 	"hugeHeap",
 	// Bytes a second.

@@ -20,9 +20,6 @@ const (
 	DefaultNATTimeout = 300 * time.Second
 )
 
-// MachineRate is the bytes a second of the machine that runs the services in the model of AWS.
-const MachineRate = 12_500_000_000 / 8
-
 // Config shapes a lab. Only Secret and Worker are needed.
 type Config struct {
 	// Secret is the deployment's. Services get it in their environment, and

@@ -94,6 +94,9 @@ const (
 	PrefixWrites = 3500
 )
 
+// MachineRate is the bytes a second that the machine with the relays is taken to have, in the model of AWS and until a relay is found slow.
+const MachineRate = 12_500_000_000 / 8
+
 // PartInterval is how often each of so many ranks can send a part of its output. It leaves a third of a rank's share of the
 // prefix's writes for its other objects. A small job is paced like one of 1,000, since it may share the prefix with others.
 // Without a known link it is zero, since the store may be a disk.

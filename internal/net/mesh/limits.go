@@ -46,18 +46,17 @@ const (
 
 	// Going through the store.
 	strandedAfter = time.Second // a link has gone silent. By then the coordinator has said if its other end is dead
-	// An all-to-all may take toleratedSlowdown times as long for forwarders before anything else is tried. The store is taken to
-	// add storeSlowdown to that for each second of its round trip, since a join makes a few while its links would exchange for a second.
-	toleratedSlowdown, storeSlowdown = 2, 3
-	relayRate                        = 12.5e9 / 8 // the bytes a second that all relays are taken to have, until one is found slow
-	weakShare                        = 64         // a rank may use 1/weakShare of its link on weak routes
-	leastBurst                       = 16 << 10   // or so many bytes a second
-	bulkTime                         = 2 * time.Second
-	timingGap                        = 50 * time.Millisecond  // between data and the Timing frame that follows it
-	timingGapPerPeer                 = 5 * time.Millisecond   // between two such frames to one neighbour, for each neighbour
-	slowAfter                        = 200 * time.Millisecond // on top of the store's round trip
-	tunnelAfter                      = 500 * time.Millisecond // the same for making a tunnel
-	slowFor                          = time.Minute
+	// The store is taken to make an all-to-all leastSlowdown times as long, and storeSlowdown times more for each
+	// second of its round trip, since a join makes a few of those while its links would exchange for a second.
+	leastSlowdown, storeSlowdown = 2, 3
+	weakShare                    = 64       // a rank may use 1/weakShare of its link on weak routes
+	leastBurst                   = 16 << 10 // or so many bytes a second
+	bulkTime                     = 2 * time.Second
+	timingGap                    = 50 * time.Millisecond  // between data and the Timing frame that follows it
+	timingGapPerPeer             = 5 * time.Millisecond   // between two such frames to one neighbour, for each neighbour
+	slowAfter                    = 200 * time.Millisecond // on top of the store's round trip
+	tunnelAfter                  = 500 * time.Millisecond // the same for making a tunnel
+	slowFor                      = time.Minute
 
 	// Reporting neighbours as unreachable.
 	reportInterval = checkInterval

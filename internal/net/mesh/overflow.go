@@ -102,12 +102,13 @@ func (o *overflow) weigh(hasRelays bool) bool {
 	}
 	byStore := math.Inf(1)
 	if o.store != nil {
-		byStore = toleratedSlowdown + storeSlowdown*o.store.RoundTrip.Seconds()
+		byStore = leastSlowdown + storeSlowdown*o.store.RoundTrip.Seconds()
 	}
-	o.stale, o.capacity.Tolerated = false, toleratedSlowdown
-	if o.weakRelays = !hasRelays || !o.capacity.RelaysSuffice(byStore*relayRate/max(o.linkRate, 1)); o.weakRelays {
-		o.capacity.Tolerated = byStore
+	relays := 0.0
+	if hasRelays {
+		relays = limits.MachineRate / max(o.linkRate, 1)
 	}
+	o.stale, o.weakRelays = false, !o.capacity.Balance(relays, byStore) || !hasRelays
 	for axis := range route.Axes {
 		o.routes.crowded[axis] = o.capacity.Crowded(axis, o.roster.self.Rank)
 	}

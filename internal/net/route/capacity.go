@@ -10,8 +10,8 @@ type Capacity struct {
 	Symmetric []bool
 	// A symmetric rank punches every cone of an axis if they are at most AllUpTo, and otherwise Helpers of them.
 	AllUpTo, Helpers int
-	// Tolerated is the slowdown up to which cones forward.
-	Tolerated float64
+	// tolerated is the slowdown up to which cones forward.
+	tolerated float64
 }
 
 // line is the ranks of one row or column.
@@ -41,21 +41,19 @@ func (c Capacity) isCrowded(l line) bool {
 		forwarded += float64(2 * l.symmetric * (l.cones - c.Helpers))
 	}
 	own := float64(l.cones * (l.symmetric + l.cones - 1))
-	return l.unlinked() > 0 && (own == 0 || own+forwarded > c.Tolerated*own)
+	return l.unlinked() > 0 && (own == 0 || own+forwarded > c.tolerated*own)
 }
 
-// Crowded reports whether the cones in a rank's row or column are too few to forward for the rest.
+// Crowded reports, after Balance, whether the cones in a rank's row or column are too few to forward for the rest.
 func (c Capacity) Crowded(axis Axis, through wire.Rank) bool {
 	return c.isCrowded(c.line(axis, through))
 }
 
-// RelaysSuffice reports whether relays can carry what the crowded lines leave to them, if that may be as much as
-// so many workers' links carry. They cannot if most frames would cross them twice, once on each leg of the grid.
-func (c Capacity) RelaysSuffice(links float64) bool {
-	var load float64 // in workers' links
+// relayed returns how many workers' links it takes to carry what the crowded lines leave to the relays.
+func (c Capacity) relayed() (links float64) {
 	count := func(axis Axis, through wire.Rank) {
 		if l := c.line(axis, through); c.isCrowded(l) {
-			load += l.unlinked() / float64(l.symmetric+l.cones-1)
+			links += l.unlinked() / float64(l.symmetric+l.cones-1)
 		}
 	}
 	for r := wire.Rank(0); r < c.Ranks; r += c.Columns {
@@ -64,5 +62,19 @@ func (c Capacity) RelaysSuffice(links float64) bool {
 	for r := range c.Columns {
 		count(Column, r)
 	}
-	return load <= float64(c.Ranks) && load <= links
+	return links
+}
+
+// Balance leaves the most crowded lines to relays that have the capacity of so many workers' links, until those are as slow as the
+// busiest cones. It reports whether the slowdown is then below the store's, and most frames cross a relay only once. If not, the
+// store takes the lines whose cones would be slower still.
+func (c *Capacity) Balance(relays, byStore float64) (relaysSuffice bool) {
+	const least, step = 2, 1.25 // A smaller slowdown is not worth a relay.
+	for c.tolerated = least; c.tolerated < min(byStore, float64(c.Ranks)*step); c.tolerated *= step {
+		if load := c.relayed(); load <= float64(c.Ranks) && load <= c.tolerated*relays {
+			return true
+		}
+	}
+	c.tolerated = byStore
+	return false
 }
