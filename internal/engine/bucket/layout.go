@@ -29,22 +29,12 @@ func NewLayout(task *plan.Task, set plan.SetID, ranks int) *Layout {
 	if int(set) < len(task.Undecided) {
 		undecided = task.Undecided[set]
 	}
-	edges := map[int64]bool{}
-	addEdges := func(buckets plan.Ranges) {
-		for _, r := range buckets {
-			edges[int64(r.From)], edges[int64(r.To)] = true, true
-		}
-	}
-	addEdges(undecided)
-	for _, w := range task.Work {
-		if w.Set == set || !task.Query.Sets[w.Set].Saved { // Rows that only pass go to the same buckets as their partners.
-			addEdges(w.Buckets)
-		}
-	}
+	// Rows that only pass go to the same buckets as their partners.
+	edges := plan.Edges(slices.DeleteFunc(slices.Clone(task.Work), func(w plan.Work) bool { return w.Set != set && task.Query.Sets[w.Set].Saved }), undecided)
 	for partition := range l.Buckets / place.Cut {
 		for buckets, owner := range l.Owners(partition) {
 			for b := buckets.From; b < buckets.To; b++ {
-				if b == buckets.From || edges[b] {
+				if b == buckets.From || edges[int(b)] {
 					l.Ranges = append(l.Ranges, Range{split.BucketSpan{From: b, To: b}, owner, undecided.Has(int(b))})
 				}
 				l.Ranges[len(l.Ranges)-1].To++
@@ -67,16 +57,10 @@ func (l *Layout) Given(rank int, buckets plan.Ranges) (given []split.BucketSpan)
 // Heirs divides a range by its buckets' second servers. They own these parts if the range's Owner goes away.
 func (l *Layout) Heirs(r Range) (parts []Range) {
 	for b := r.From; b < r.To; b++ {
-		for heir := range l.Of(int(b)) {
-			if heir == r.Owner {
-				continue
-			}
-			if len(parts) == 0 || parts[len(parts)-1].Owner != heir {
-				parts = append(parts, Range{BucketSpan: split.BucketSpan{From: b, To: b}, Owner: heir})
-			}
-			parts[len(parts)-1].To++
-			break
+		if heir := l.Heir(int(b)); len(parts) == 0 || parts[len(parts)-1].Owner != heir {
+			parts = append(parts, Range{BucketSpan: split.BucketSpan{From: b, To: b}, Owner: heir})
 		}
+		parts[len(parts)-1].To++
 	}
 	return parts
 }

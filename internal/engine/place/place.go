@@ -32,6 +32,17 @@ func (s Servers) Owner(bucket int) (owner int) {
 	return owner
 }
 
+// Heir returns a bucket's second server, or its Owner if there is only one rank.
+func (s Servers) Heir(bucket int) (heir int) {
+	asked := 0
+	for heir = range s.Of(bucket) {
+		if asked++; asked == 2 {
+			break
+		}
+	}
+	return heir
+}
+
 // Owned returns the buckets of which a rank is the Owner, in order. Each range is within one partition.
 func (s Servers) Owned(rank int) (owned []split.BucketSpan) {
 	for partition := range (s.Buckets + Cut - 1) / Cut {

@@ -8,16 +8,40 @@ import (
 	"errors"
 	"slices"
 	"sort"
+
+	"lockstep/internal/engine/split"
 )
 
 // A Range is the numbers From to To, not including To.
 type Range struct{ From, To int }
 
-// Ranges is a set of ranks or of buckets: ranges in order that do not touch. Each is encoded in about two bytes.
+// Ranges is a set of ranks, buckets or positions: ranges in order that do not touch. Each is encoded in about two bytes.
 type Ranges []Range
 
 // Below returns the numbers from 0 to n, not including n.
 func Below(n int) Ranges { return Ranges(nil).Union(Ranges{{0, n}}) }
+
+// RangesOf returns the numbers of some spans, which may be in any order.
+func RangesOf[N split.Numbering](spans ...split.Range[N]) (set Ranges) {
+	for _, s := range spans {
+		set = append(set, Range{int(s.From), int(s.To)})
+	}
+	return Ranges(nil).Union(set)
+}
+
+// Spans returns a set of positions as spans.
+func (s Ranges) Spans() (spans []split.Span) {
+	for _, r := range s {
+		spans = append(spans, split.Span{From: int64(r.From), To: int64(r.To)})
+	}
+	return spans
+}
+
+// Covers reports whether all numbers of another set are in this one.
+func (s Ranges) Covers(other Ranges) bool { return len(other.Without(s)) == 0 }
+
+// Meets reports whether any number of another set is in this one.
+func (s Ranges) Meets(other Ranges) bool { return len(other.Within(s)) > 0 }
 
 // Add puts a number in the set. That is fastest in rising order.
 func (s *Ranges) Add(n int) {
@@ -75,20 +99,21 @@ func (s Ranges) Within(other Ranges) Ranges { return s.where(other, true) }
 func (s Ranges) Without(other Ranges) Ranges { return s.where(other, false) }
 
 func (s Ranges) where(other Ranges, has bool) (kept Ranges) {
-	for n := range s.All {
-		if other.Has(n) == has {
-			kept.Add(n)
+	keep := func(from, to int, isInOther bool) {
+		if from < to && isInOther == has {
+			kept = append(kept, Range{from, to})
 		}
 	}
-	return kept
-}
-
-// Coarsened returns a set of at most so many ranges that has all of s, and perhaps more.
-func (s Ranges) Coarsened(most int) (wider Ranges) {
-	for run := range slices.Chunk(s, max((len(s)+most-1)/most, 1)) {
-		wider = append(wider, Range{run[0].From, run[len(run)-1].To})
+	for _, r := range s {
+		i := sort.Search(len(other), func(i int) bool { return other[i].To > r.From })
+		for ; i < len(other) && other[i].From < r.To; i++ {
+			keep(r.From, other[i].From, false)
+			keep(max(r.From, other[i].From), min(r.To, other[i].To), true)
+			r.From = other[i].To
+		}
+		keep(r.From, r.To, false)
 	}
-	return wider
+	return kept
 }
 
 // MarshalBinary returns each range's gap and length, as varints.

@@ -6,23 +6,18 @@ import (
 	"lockstep/internal/engine/skew"
 )
 
-// A Result is a rank's report of a round, which it sends as lockstep.Encode writes it. The zero value, which is
-// also what a closed rank's missing report means, leaves all that the rank was given.
+// A Result is a rank's report of a round, which it sends as lockstep.Encode writes it. The work that it has done is in
+// its Seals, so a closed rank's missing report can mean the zero value.
 type Result struct {
-	Done []Done `json:",omitempty"` // by Work; it may end early
-	// Left is why the rank has left some work, if it has.
+	// Left is why the rank's worker has not done all of its share, if it knows.
 	Left Reason `json:",omitempty"`
-	// Flags are the match flags that it has saved, for each set of which it was given buckets and has not decided them.
-	Flags []Flags `json:",omitempty"`
+	// Finished says that it has written the file of a Finishing.
+	Finished bool `json:",omitempty"`
 
 	// Overflow, at any rank, means that nothing of the round counts. Its Lines are wanted without one too, if Sizes.Weighs is set.
 	Overflow Overflow `json:",omitzero"`
 	// Scattered says that its rows would make too many files, unless they are sorted by partition. Nothing of the step then counts.
 	Scattered bool `json:",omitempty"`
-	// Bulky says that it has spooled a row that may be too large to be sent to another rank.
-	Bulky bool `json:",omitempty"`
-	// Swamped says that it had no room for the requests that it got as a server.
-	Swamped bool `json:",omitempty"`
 	// Refused says that it was asked for a key with more rows than any rank has room for.
 	Refused bool `json:",omitempty"`
 
@@ -37,29 +32,18 @@ type Result struct {
 	Sample *Sample `json:",omitempty"`
 }
 
-// Done is a rank's part of one Work. It counts whole, with its files, or not at all.
-type Done struct {
-	OK bool
-	Count
-	// Where is for a Filling: see Stored. Footprint is the memory that the rows of this pass take.
-	Where     []byte  `json:",omitempty"`
-	Footprint float64 `json:",omitempty"`
-	// Matched has the keys that have a partner in the step's own set: as a Scanning or a Loading has found, or as the flags of a Deciding say.
-	Matched Sketch `json:",omitempty"`
-	// Asked has the Morsel.Asked of each morsel of a Scanning, if match flags are needed.
-	Asked []uint64 `json:",omitempty"`
-}
-
 // A Count says what became of some rows of one table.
 //
-// A maker reports nothing, since it may die after its rows were fetched. What it has counted of a morsel (Read, Sent, and the Outcomes
+// A maker reports nothing, since it may die after its rows were fetched. What it has counted of a morsel (Read, Passed, Sent, and the Outcomes
 // of rows that it dropped) goes with that morsel's rows to one bucket, and whoever is Done with that bucket adds it to its own.
 type Count struct {
 	Read int64 `json:",omitempty"`
+	// Passed counts the rows of a fill that no filter has removed.
+	Passed int64 `json:",omitempty"`
 	// Sent and Received count a fill's rows, with their copies.
 	Sent, Received int64 `json:",omitempty"`
 	// Makers add to these balances and buckets subtract, modulo 2^64, so a pass leaves both at zero. KeyBalance is of the hashes of those rows' keys, and of
-	// bare keys. PieceBalance is of the hashes of a partition's pieces, once for each of its buckets. It is not kept through the store.
+	// bare keys. PieceBalance is of the hashes of a partition's pieces, once for each of its buckets.
 	KeyBalance, PieceBalance uint64 `json:",omitempty"`
 	// Outcomes are of the rows that were decided here, whoever read them.
 	Outcomes Outcomes `json:",omitzero"`
@@ -70,6 +54,7 @@ type Count struct {
 // Add adds another count.
 func (c *Count) Add(other Count) {
 	c.Read += other.Read
+	c.Passed += other.Passed
 	c.Sent += other.Sent
 	c.Received += other.Received
 	c.KeyBalance += other.KeyBalance
@@ -101,28 +86,16 @@ func (o *Outcomes) Add(other Outcomes) {
 // Rows returns the sum.
 func (o *Outcomes) Rows() int64 { return o.Matched + o.Unmatched + o.Rejected }
 
-// Flags are the match flags of all undecided buckets of a set that a rank was given. They have those of its Share, those of
-// its Loading and its Reflagging if they are Done, and the keys of the round's Scanning.
-type Flags struct {
-	Set   SetID
-	Where []byte
-	// Unheard are the makers of that Scanning of whose keys some may be lacking: Coarsened to MostUnheard ranges.
-	Unheard Ranges `json:",omitempty"`
-}
+// MostSecondCopies keeps a Result from growing with the ranks, since the log holds all of a round's in one entry.
+const MostSecondCopies = 4
 
-// These keep a Result from growing with the ranks, since the log holds all of a round's in one entry.
-const (
-	MostUnheard      = 64
-	MostSecondCopies = 4
-)
-
-// A Reason is why a rank leaves its work.
+// A Reason is why some of a rank's share was done by others, or left to a later round.
 type Reason string
 
 // The reasons.
 const (
-	Replaced Reason = "replaced" // it came too far into the round
-	Late     Reason = "late"     // others can do it sooner
+	Replaced Reason = "replaced" // its worker came in the middle of the round
+	Late     Reason = "late"     // others were sooner
 	NoRoom   Reason = "no room"  // its keys or their answers do not fit in memory
 	// Unanswered is for a rank whose requests a server has refused, or had no room for.
 	Unanswered Reason = "unanswered"

@@ -9,10 +9,9 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// This file is what the coordinator says to the workers in each round, as exactjson. result.go has their answer.
+// This file is what the coordinator says to the workers in each round, as exactjson. result.go has their answer, and seal.go what is said in between.
 //
 // A rank is given morsels, in its Share, and the buckets of which it is the first server that is not Away.
-// It reports only on what it was given, whatever else it has done for others. So no two results overlap.
 
 // A Task is the part of a round's plan that all ranks get.
 type Task struct {
@@ -24,21 +23,18 @@ type Task struct {
 	Capped bool `json:"Rationed,omitempty"`
 	// Position is added to that of each ordered file, so that it comes after those of earlier steps. A step has as many as its probe rows and its buckets, and one more.
 	Position int64 `json:",omitempty"`
-	// ThroughStore says that ranks exchange by collectives, in which all take part. Nobody is then Away, and only a lookup's rows are left for being late.
-	ThroughStore bool `json:",omitempty"`
-	// Away are the ranks that are given nothing, because they have no worker or have been late. The morsels of a Filling
+	// Away are the ranks that are given nothing, because they have no worker. The morsels of a Filling
 	// that is done again, or of a Reflagging, stay in their shares all the same, since their second makers may have kept those.
 	Away Ranges `json:",omitempty"`
-	// Work is in an order in which each needs only those before it. A Share's Morsels and a Result's Done are in the same order.
+	// Work is in an order in which each needs only those before it. A Share's Morsels are in the same order.
 	Work []Work
 	// Undecided has, by set, the buckets whose match flags are still needed.
 	Undecided []Ranges `json:",omitempty"`
 
-	// A rank may leave its work to a later round. One that comes over LostLimit into the round does so at once. One that
-	// is late does so if it needs longer than that round would, whose fixed cost is LeftoverCost. Zero means never.
-	LostLimit, LeftoverCost time.Duration
-	// CatchesUp says that this is itself such a later round. Most of its time is what another would cost too, and that would lack more ranks.
-	CatchesUp bool `json:",omitempty"`
+	// MaxRows is the job's limit on its output, or zero.
+	MaxRows int64 `json:",omitempty"`
+	// A worker that comes over LateStart into the round has others stand in while it gets its buckets. Zero means never.
+	LateStart time.Duration `json:",omitempty"`
 	// Takes is how long the round is expected to take. While most ranks are unfinished, none is late unless it is far beyond that.
 	Takes time.Duration `json:",omitempty"`
 }
@@ -80,6 +76,17 @@ func (w *Work) Morsels(rank int) (n int) {
 	return n
 }
 
+// Edges returns the buckets at which some work for them, or the need for their match flags, begins or ends.
+func Edges(work []Work, undecided Ranges) map[int]bool {
+	edges := map[int]bool{}
+	for _, w := range append([]Work{{Buckets: undecided}}, work...) {
+		for _, r := range w.Buckets {
+			edges[r.From], edges[r.To] = true, true
+		}
+	}
+	return edges
+}
+
 // An Action is a kind of Work.
 type Action string
 
@@ -90,7 +97,7 @@ const (
 	Filling Action = "fill"
 	// Loading runs a stage that begins with a Load, on the rows of the Filling before it as they arrive.
 	Loading Action = "load"
-	// Scanning runs a stage from a Scan to a Write. Each of the Makers takes its own morsels through it, which are one range of rows.
+	// Scanning runs a stage from a Scan to a Write. A share's morsels are one range of rows.
 	Scanning Action = "scan"
 	// Reflagging sets the match flags that a Scanning's lookup has lost: the servers of Buckets fetch only keys from the Makers.
 	Reflagging Action = "tell"
@@ -134,9 +141,6 @@ func Tag(rank, n int, morsel split.Span) (tag uint64) {
 
 // Position returns where the rows that a Scanning makes of it belong: where they are in the table.
 func (m *Morsel) Position() split.PositionSpan {
-	if len(m.Pieces) == 0 {
-		return split.PositionSpan{}
-	}
 	return split.PositionSpan(m.Span)
 }
 

@@ -45,7 +45,7 @@ func (p *step) take(results []plan.Result) (t taken, err error) {
 	if p.joins() && (worst.Refused || worst.Swamped) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)
 	}
-	aim, isTimed := p.aim(p.Phase), p.Progress.Dealt.HasNewRows()
+	aim, isTimed := p.aim(p.Phase), p.Progress.Planned.HasNewRows()
 	if t.left, err = p.Progress.Take(results); errors.Is(err, schedule.ErrContents) && !p.Mismatched {
 		p.Mismatched = true
 		return taken{void: true, anew: true, mismatch: err}, nil
@@ -65,7 +65,7 @@ func (p *step) take(results []plan.Result) (t taken, err error) {
 // takeOverflow answers a round in which a rank was denied memory for its sets. The step is given up, unless they
 // would have fitted but for what the rank held besides: the buckets of ranks that were away, or buffers that a low estimate gave their room to.
 func (p *step) takeOverflow(o plan.Overflow) taken {
-	work, need := p.Progress.Dealt.Work[0], o.Footprint
+	work, need := p.Progress.Planned.Work[0], o.Footprint
 	if p.spec.Sets[o.Set].BroadcastPipe != nil {
 		return taken{void: true, shortage: &flow.Shortage{Set: o.Set, Footprint: need}}
 	}
@@ -104,7 +104,7 @@ func (p *step) foreseenShortage() *flow.Shortage {
 // one key's partners are too many, the rows go to their partners instead, or else the step is given up.
 func (p *step) shrinkWaves(set plan.SetID, oneKey bool) *flow.Shortage {
 	const shrink = 8
-	waves, rows := p.Progress.Dealt.Waves()
+	waves, rows := p.Progress.Planned.Waves()
 	switch {
 	case waves == 0:
 	case !oneKey && waves < mostWaves && rows > 1:

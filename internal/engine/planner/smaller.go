@@ -81,7 +81,7 @@ func (p *step) replan() {
 		p.Progress.Overran()
 	case s.Memory < s.Plan.Memory, s.Plan.Exchange != s.Exchange, p.Phase == undoing: // which says nothing of the pace
 	case p.Phase != sampling && p.giveUpForTime():
-	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Dealt.HasNewRows():
+	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Planned.HasNewRows():
 		p.Progress.Overran()
 	case p.Phase != sampling:
 		p.Progress.Overran()
@@ -107,7 +107,7 @@ func (p *step) giveUpForTime() bool {
 // giveUpBuckets divides the step's set, as if for want of memory, if a round that only writes a few of its buckets is too long. No round can have less than one.
 func (p *step) giveUpBuckets() bool {
 	const pieces = 8
-	work := p.Progress.Dealt.Work
+	work := p.Progress.Planned.Work
 	if len(work) != 1 || work[0].Action != plan.Deciding || p.spec.Load == nil || p.Sides[skew.Build].Rows <= int64(p.Progress.Set.Buckets) {
 		return false
 	}

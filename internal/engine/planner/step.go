@@ -301,7 +301,7 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 	if probe := &p.Progress.Tables[skew.Probe]; p.Phase == probing && probe.Rounds > 0 && probe.Open == nil {
 		round.Left = round.Takes * time.Duration(rounds)
 	}
-	if set := &p.Progress.Set; !p.Progress.Dealt.HasNewRows() && set.ReflaggingHalvings+set.DecidingHalvings > 0 {
+	if set := &p.Progress.Set; !p.Progress.Planned.HasNewRows() && set.ReflaggingHalvings+set.DecidingHalvings > 0 {
 		round.Takes, round.Left = 0, 0 // The cost function has been wrong about such rounds, so the last one is the better guess.
 	}
 	return shares, nil

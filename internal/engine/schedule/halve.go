@@ -17,14 +17,14 @@ func (h *Halvings) more() { *h = min(2**h+1, 31) }
 // firstOf returns what is left of a rank's part. That is never nothing, unless the part is.
 func firstOf[T any](part []T, h Halvings) []T { return part[:(len(part)-1)>>h+1] }
 
-// Overran notes that the round last dealt was too much for a worker.
+// Overran notes that the round last planned was too much for a worker.
 func (p *Progress) Overran() {
 	for _, t := range p.Tables {
 		if t.Open != nil {
 			t.Open.Halvings.more()
 		}
 	}
-	for _, w := range p.Dealt.Work {
+	for _, w := range p.Planned.Work {
 		switch {
 		case w.Action == plan.Reflagging:
 			p.Set.ReflaggingHalvings.more()
@@ -35,7 +35,7 @@ func (p *Progress) Overran() {
 }
 
 // halved returns what remains of some buckets when each rank's are halved.
-func (d *dealer) halved(buckets plan.Ranges, h Halvings) (some plan.Ranges) {
+func (d *drafter) halved(buckets plan.Ranges, h Halvings) (some plan.Ranges) {
 	for _, served := range d.served(&d.Set) {
 		for _, bucket := range firstOf(slices.Collect(served.Within(buckets).All), h) {
 			some = append(some, plan.Range{From: bucket, To: bucket + 1})
@@ -45,7 +45,7 @@ func (d *dealer) halved(buckets plan.Ranges, h Halvings) (some plan.Ranges) {
 }
 
 // halvedMorsels is halved for morsels. It returns them in order.
-func (d *dealer) halvedMorsels(morsels []Morsel, h Halvings) (some []Morsel) {
+func (d *drafter) halvedMorsels(morsels []Morsel, h Halvings) (some []Morsel) {
 	byMaker := make([][]Morsel, d.Ranks)
 	for _, m := range morsels {
 		byMaker[m.Maker%d.Ranks] = append(byMaker[m.Maker%d.Ranks], m)

@@ -1,23 +1,22 @@
 // Package schedule says which morsels and buckets a round gives to which ranks, and which of their results count.
-// It does no I/O and has no clock, so every coordinator gets the same answer.
+// It does no I/O and reads no clock. Only the Dealer is told the time, and no result depends on that.
 //
 // Nothing that has counted belongs to a rank, so any ranks may be there for the next round, and any number of them.
-// Whatever a rank was given and has not done is dealt out again. A round is three calls:
+// Whatever no seal covers is planned again. A round is these calls:
 //
-//	Attend   who is there, and so who has which rows   schedule.go, table.go
-//	Deal     the round's work and shares               deal.go
-//	Take     what counts, and whether it adds up       take.go, set.go, contents.go
+//	Attend   who is there, and so who has which rows      schedule.go, table.go
+//	Plan     the round's work and shares                  round.go
+//	Dealer   who takes over what while it runs, and when it ends   dealer.go, rows.go, buckets.go
+//	Take     which seals count, and whether they add up   cover.go, take.go, set.go, gap.go, contents.go
 package schedule
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
-	"lockstep/internal/engine/split"
 )
 
 // Progress is how far a step has got in which one table fills a set, and another's rows are looked up in that. Either may have no rows.
@@ -38,26 +37,20 @@ type Progress struct {
 	// Stalled is how many rounds in a row have counted nothing.
 	Stalled int
 
-	// Late has the ranks that have left work for that reason, and Lost those that lost theirs with a worker in the last round.
-	Late map[int]Rest
-	Lost plan.Ranges
-
-	// Dealt is the round that was last dealt, and IDs counts the names that its plan.Work and earlier ones got.
-	Dealt Round
-	IDs   uint64
+	// Planned is the round that was last planned, and IDs counts the names that its plan.Work and earlier ones got.
+	Planned Round
+	IDs     uint64
 }
 
 // A Shape says what a step lacks of a join that counts its rows.
 type Shape struct {
 	// NoDeciding says that nothing is done with the set's buckets after the lookups, so they need no match flags.
 	NoDeciding bool
+	// Dispensable says that only the summary needs them. They are then given up if any are lost, and FlagsLost says so.
+	Dispensable, FlagsLost bool
 	// Uncounted says, by skew.Side, that a table's Outcomes need not add up to its rows.
 	Uncounted [2]bool
 }
-
-// A Rest keeps a late rank away for so many more Rounds. They double each time, so a rank
-// that stays slow holds up few rounds, and one that has recovered is missed in few.
-type Rest struct{ Times, Rounds int }
 
 // Attendance is who can take part in a round.
 type Attendance struct {
@@ -67,57 +60,33 @@ type Attendance struct {
 	Least int
 }
 
-// Attend settles who is Away in the next round, and gives the others splits of both tables. It may be called again before Deal.
+// Attend settles who is Away in the next round, and gives the others splits of both tables. It may be called again before Plan.
 func (p *Progress) Attend(a Attendance, sources [2]Source) {
-	if a.Ranks != p.Ranks {
-		p.Away, p.Late, p.Lost = nil, nil, nil
-	}
 	if !p.Begun() {
 		if p.Set = (Set{Buckets: a.Ranks * place.Cut}); !p.Shape.NoDeciding {
 			p.Set.Undecided = plan.Below(p.Set.Buckets)
 		}
 	}
-	before := p.Away
-	p.Ranks, p.Away = a.Ranks, p.away(a)
+	p.Ranks, p.Away = a.Ranks, nil
+	for rank := range a.Absent.All {
+		if p.Away.Len() < a.Ranks-max(a.Least, 1) {
+			p.Away.Add(rank)
+		}
+	}
 	present := slices.Collect(plan.Below(p.Ranks).Without(p.Away).All)
 	for side := range p.Tables {
 		p.Tables[side].source = sources[side]
-		p.Tables[side].attend(p.Ranks, present, before.Without(p.Away))
+		p.Tables[side].attend(p.Ranks, present)
 	}
 }
 
-// away returns the absent ranks, and those that would hold the round up: the late ones, and in a round that only
-// catches up also the new workers, whose buckets their second servers have already. The latter are never most of the ranks.
-func (p *Progress) away(a Attendance) (away plan.Ranges) {
-	spare := a.Ranks - max(a.Least, 1)
-	for rank := range a.Absent.All {
-		if spare > 0 {
-			spare--
-			away.Add(rank)
-		}
-	}
-	most := away.Len() + min(spare, (a.Ranks-away.Len())/2)
-	probe := &p.Tables[skew.Probe]
-	catchesUp := p.Tables[skew.Build].Open != nil || probe.Open != nil || !hasRows(probe.Splits)
-	var late plan.Ranges
-	for _, rank := range slices.Sorted(maps.Keys(p.Late)) {
-		// None returns for such a round, in which it might be the only one with work, and so could not tell that it is late.
-		if p.Late[rank].Rounds > 0 || catchesUp && p.Away.Has(rank) {
-			late.Add(rank)
-		}
-	}
-	if more := away.Union(late); more.Len() <= away.Len()+spare {
-		away = more
-	}
-	if more := away.Union(p.Lost); catchesUp && more.Len() <= most {
-		away = more
-	}
-	return away
+func (p *Progress) servers(s *Set) place.Servers {
+	return place.Servers{Buckets: s.Buckets, Ranks: p.Ranks, Away: slices.Collect(p.Away.All)}
 }
 
 // served returns the buckets of a set that each rank is given.
 func (p *Progress) served(s *Set) []plan.Ranges {
-	servers, served := place.Servers{Buckets: s.Buckets, Ranks: p.Ranks, Away: slices.Collect(p.Away.All)}, make([]plan.Ranges, p.Ranks)
+	servers, served := p.servers(s), make([]plan.Ranges, p.Ranks)
 	for bucket := range s.Buckets {
 		served[servers.Owner(bucket)].Add(bucket)
 	}
@@ -140,16 +109,13 @@ func (p *Progress) Begun() bool { return p.Tables[skew.Build].Rounds+p.Tables[sk
 
 // Restart begins a new epoch, in which nothing has been done: for another step or another try at this one. Attend must follow, and may change the number of buckets.
 func (p *Progress) Restart() {
-	*p = Progress{Epoch: p.Epoch + 1, Ranks: p.Ranks, Shape: p.Shape, Late: p.Late, IDs: p.IDs, Set: Set{Buckets: p.Set.Buckets}}
+	*p = Progress{Epoch: p.Epoch + 1, Ranks: p.Ranks, Shape: p.Shape, IDs: p.IDs, Set: Set{Buckets: p.Set.Buckets}}
 }
 
-// A round may count nothing, if the few ranks that had work died. So that a job cannot go on like that for ever, no work may be left
-// to save time after leavingStalls such rounds, and no more ranks may be closed after closingStalls. The coordinator's own limits
+// A round may count nothing, if the few ranks that had work died. So that a job cannot go on like that for ever, the dealer waits for every
+// live worker after patientStalls such rounds, and no more ranks may be closed after closingStalls. The coordinator's own limits
 // on errors and deaths then apply. Every other round does a row or a bucket for the first time, or tells flags that only such a round can lose.
-const leavingStalls, closingStalls = 2, 8
-
-// MayLeave reports whether the next round's ranks may leave work to save time.
-func (p *Progress) MayLeave() bool { return p.Stalled < leavingStalls }
+const patientStalls, closingStalls = 2, 8
 
 // MayClose reports whether the next round may do without ranks that it gives work.
 func (p *Progress) MayClose() bool { return p.Stalled < closingStalls }
@@ -176,11 +142,14 @@ func (p *Progress) Finished() bool {
 func (p *Progress) Check(tables [2]plan.Table) error {
 	for side, t := range p.Tables {
 		switch rows, url := tables[side].Rows, tables[side].URL; {
-		case rows > 0 && !slices.Equal(t.Covered, []split.Span{{To: rows}}):
+		case rows > 0 && !slices.Equal(t.Covered, plan.Below(int(rows))):
 			return fmt.Errorf("the saved rounds do not cover all %d rows of %s", rows, url)
 		case t.Outcomes.Rows() != rows && !p.Shape.Uncounted[side]:
 			return fmt.Errorf("%d rows were found to have a partner or none, but %s has %d", t.Outcomes.Rows(), url, rows)
 		}
+	}
+	if build := &p.Tables[skew.Build]; !p.Shape.NoDeciding && !p.Shape.Uncounted[skew.Build] && build.Passed != build.Outcomes.Matched+build.Outcomes.Unmatched {
+		return fmt.Errorf("%d rows of %s have passed its filter, but %d were found to have a partner or none", build.Passed, tables[skew.Build].URL, build.Outcomes.Matched+build.Outcomes.Unmatched)
 	}
 	return p.Set.check()
 }

@@ -52,7 +52,7 @@ func (s *Set) Footprint() (bytes float64) {
 	return bytes
 }
 
-// Locate tells each rank where the rows and the flags of its buckets of a set are. Deal does so for the step's own.
+// Locate tells each rank where the rows and the flags of its buckets of a set are. Plan does so for the step's own.
 func (p *Progress) Locate(s *Set, id plan.SetID, shares []plan.Share) {
 	server := make([]int, s.Buckets)
 	for rank, buckets := range p.served(s) {

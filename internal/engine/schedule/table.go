@@ -2,7 +2,7 @@ package schedule
 
 import (
 	"cmp"
-	"math"
+	"fmt"
 	"slices"
 
 	"lockstep/internal/engine/plan"
@@ -16,21 +16,18 @@ type Source interface {
 	Splits(n int) []split.Span
 }
 
-// A Table is how far the job has got with an input. Each of its rows is in exactly one of Splits, Left, Open and Covered.
+// A Table is how far the job has got with an input. Each of its rows is in exactly one of Splits, Open and Covered.
 type Table struct {
-	// Splits has, by rank, what remains of its part. Every round takes a slice of
-	// every split, so that each round is like the whole table even if that is sorted.
+	// Splits has a range of the remaining rows for each rank, so that its file has one too. Any more belong to no rank.
+	// Every round takes a slice of every split, so that each round is like the whole table even if that is sorted.
 	Splits []split.Span
-	// Among is how many ranks were there when the splits were made.
-	Among int
-	// Left is what belongs to no rank. It is dealt out when the splits are done, and Leftover is set from then on.
-	Left     []split.Span
-	Leftover bool
-	// Open is a pass that some buckets still lack. No other rows of the table are dealt until they have it.
+	// Open is a pass that some buckets still lack. No other rows of the table are planned until they have it.
 	Open    *Pass
-	Covered []split.Span
+	Covered plan.Ranges
 
 	Outcomes plan.Outcomes
+	// Passed is as in a plan.Count.
+	Passed int64
 	// Rounds counts those that took slices of the splits.
 	Rounds int
 
@@ -38,83 +35,28 @@ type Table struct {
 }
 
 // Unread reports whether any rows are still to be cut into morsels.
-func (t *Table) Unread() bool { return hasRows(t.Splits) || len(t.Left) > 0 }
+func (t *Table) Unread() bool { return hasRows(t.Splits) }
 
 // Done returns how many rows have counted.
-func (t *Table) Done() (rows int64) {
-	for _, s := range t.Covered {
-		rows += s.Rows()
-	}
-	return rows
-}
+func (t *Table) Done() int64 { return int64(t.Covered.Len()) }
 
 func hasRows(spans []split.Span) bool {
 	return slices.ContainsFunc(spans, func(s split.Span) bool { return s.Rows() > 0 })
 }
 
-// attend leaves splits only to the ranks that are present. Those that are back were away in the last round.
-func (t *Table) attend(ranks int, present []int, back plan.Ranges) {
+// attend divides the remaining rows among the ranks that are present.
+func (t *Table) attend(ranks int, present []int) {
+	var parts []split.Span
 	if t.Rounds == 0 {
-		t.Splits, t.Among = make([]split.Span, ranks), len(present)
-		for i, s := range t.source.Splits(len(present)) {
-			t.Splits[present[i]] = s
-		}
-		return
+		parts = t.source.Splits(len(present))
+	} else {
+		parts = t.divide(plan.RangesOf(t.Splits...).Spans(), len(present))
 	}
-	// A rank has one range of rows, so that its file has. All splits are therefore cut anew only once there are two ranks for each.
-	anew := ranks != len(t.Splits) || len(present) >= 2*t.Among
-	kept := make([]split.Span, ranks)
-	for rank, s := range t.Splits {
-		if _, here := slices.BinarySearch(present, rank); here && !anew {
-			kept[rank] = s
-		} else {
-			t.leave(s)
-		}
+	owned := min(len(parts), len(present))
+	t.Splits = append(make([]split.Span, ranks), parts[owned:]...)
+	for i, part := range parts[:owned] {
+		t.Splits[present[i*len(present)/owned]] = part
 	}
-	if t.Splits = kept; hasRows(kept) {
-		// With a third more ranks, the second halves that those cannot take are few enough to have two ranks each later. That saves a quarter of the time.
-		if 3*len(present) >= 4*t.Among {
-			back, t.Among = t.halve(present), len(present)
-		}
-		for rank := range back.All {
-			t.rejoin(rank)
-		}
-		return
-	}
-	t.Leftover, t.Among = t.Leftover || !anew, len(present)
-	t.dealLeft(present)
-}
-
-func (t *Table) leave(s split.Span) {
-	if s.Rows() > 0 {
-		t.Left = append(t.Left, s)
-	}
-}
-
-// halve leaves the second half of each split, and returns the ranks that have none.
-func (t *Table) halve(present []int) (idle plan.Ranges) {
-	for _, rank := range present {
-		if s := t.Splits[rank]; s.Rows() == 0 {
-			idle.Add(rank)
-		} else {
-			t.Splits[rank] = t.source.Offsets().Head(s, 2)
-			t.leave(split.Span{From: t.Splits[rank].To, To: s.To})
-		}
-	}
-	return idle
-}
-
-// rejoin gives a rank some of what was left, and no more than another has.
-func (t *Table) rejoin(rank int) {
-	if len(t.Left) == 0 {
-		return
-	}
-	rows := t.source.Offsets()
-	bySize := func(a, b split.Span) int { return cmp.Compare(rows.Bytes(a), rows.Bytes(b)) }
-	largest := slices.MaxFunc(t.Left, bySize)
-	head := rows.Head(largest, int(math.Ceil(rows.Bytes(largest)/rows.Bytes(slices.MaxFunc(t.Splits, bySize)))))
-	t.Splits[rank], t.Left = head, slices.DeleteFunc(t.Left, func(s split.Span) bool { return s == largest })
-	t.leave(split.Span{From: head.To, To: largest.To})
 }
 
 // Helpers is the most ranks that one rank's rows are spread over. Each costs a
@@ -124,31 +66,35 @@ const Helpers = 16
 // NearestEdge is the slack with which any cut moves to the edge of a row group, unless those are too few.
 const NearestEdge = 0.5
 
-// dealLeft makes splits of as much that was left as there are ranks for, so that the largest is as small as can be.
-func (t *Table) dealLeft(ranks []int) {
-	rows, spans := t.source.Offsets(), t.Left[:min(len(t.Left), len(ranks))]
-	helpers := slices.Repeat([]int{1}, len(spans))
-	sizes := make([]float64, len(spans))
+// divide cuts some spans for so many ranks, so that the largest part is as small as can be. If the spans are more, the smallest come last.
+func (t *Table) divide(spans []split.Span, ranks int) (parts []split.Span) {
+	rows := t.source.Offsets()
+	if len(spans) > ranks {
+		slices.SortStableFunc(spans, func(a, b split.Span) int { return cmp.Compare(rows.Bytes(b), rows.Bytes(a)) })
+		return spans
+	}
+	helpers, sizes := slices.Repeat([]int{1}, len(spans)), make([]float64, len(spans))
 	for i, s := range spans {
 		sizes[i] = rows.Bytes(s)
 	}
-	for range min(len(ranks), Helpers*len(spans)) - len(spans) {
+	// A large part of the table is worth all ranks.
+	most := func(i int) int { return max(Helpers, int(Helpers*float64(ranks)*sizes[i]/rows.Bytes(rows.All()))) }
+	for range ranks - len(spans) {
 		largest := -1
 		for i, n := range helpers {
-			if n < Helpers && (largest < 0 || sizes[i]/float64(n) > sizes[largest]/float64(helpers[largest])) {
+			if n < most(i) && (largest < 0 || sizes[i]/float64(n) > sizes[largest]/float64(helpers[largest])) {
 				largest = i
 			}
 		}
+		if largest < 0 {
+			break
+		}
 		helpers[largest]++
 	}
-	var parts []split.Span
 	for i, s := range spans {
 		parts = append(parts, rows.Divide(s, helpers[i], NearestEdge)...)
 	}
-	for i, part := range parts {
-		t.Splits[ranks[i*len(ranks)/len(parts)]] = part
-	}
-	t.Left = t.Left[len(spans):]
+	return parts
 }
 
 // slices returns the first of so many parts of each split. With wholeGroups, none ends early in a row group that is larger than itself:
@@ -167,21 +113,14 @@ func (t *Table) slices(parts int, wholeGroups bool) []split.Span {
 	return heads
 }
 
-// advance takes some slices off the splits.
-func (t *Table) advance(heads []split.Span) {
-	for rank, head := range heads {
-		t.Splits[rank].From = head.To
-	}
-	if len(heads) > 0 {
-		t.Rounds++
-	}
-}
+// remove takes some rows out of the splits. Attend must follow.
+func (t *Table) remove(rows plan.Ranges) { t.Splits = plan.RangesOf(t.Splits...).Without(rows).Spans() }
 
-// cover counts some morsels as done.
-func (t *Table) cover(morsels []Morsel) (err error) {
-	for _, m := range morsels {
-		t.Covered = append(t.Covered, m.Span)
+// cover counts some rows as done.
+func (t *Table) cover(rows plan.Ranges) error {
+	if twice := rows.Within(t.Covered); len(twice) > 0 {
+		return fmt.Errorf("row %d was read twice", twice[0].From)
 	}
-	t.Covered, err = split.Union(t.Covered)
-	return err
+	t.Covered = t.Covered.Union(rows)
+	return nil
 }

@@ -2,18 +2,24 @@ package schedule
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
-	"lockstep/internal/engine/split"
 )
 
-// A Leaving is what one rank has left of a round: so many Rows that it should have read, and the work of so many Buckets.
-type Leaving struct {
-	Rank    int
-	Why     plan.Reason
+// Taken is what Take has made of a round.
+type Taken struct {
+	// Kept are the seals that count, by their places.
+	Kept []int
+	// Moved has, by rank, what others have done of its share or a later round must.
+	Moved []Moved
+}
+
+// Moved is so many Rows that a rank should have read, and the work of so many Buckets.
+type Moved struct {
 	Rows    int64
 	Buckets int
 }
@@ -21,135 +27,240 @@ type Leaving struct {
 // A taker takes in one round.
 type taker struct {
 	*Progress
-	results []plan.Result
-	served  []plan.Ranges
-	slices  []split.Span // of the probe table
-	left    []Leaving    // by rank
-	// counted says that some work has.
-	counted bool
-	// These are what flags should have heard of: the morsels whose Scanning is done, and the pass that the loaded buckets have joined.
+	Taken
+	served []plan.Ranges
+	// seals are by Work and then by share. Match flags come after the last Work.
+	seals  []map[int][]*Seal
+	places map[*Seal]int
+	// These are what flags should have heard of: the morsels whose Scanning counts, and the pass that the loaded buckets have joined.
 	scanned, sent []Morsel
-	loaded, told  plan.Ranges
+	loaded        plan.Ranges
 }
 
-// Take counts what the ranks have done of the round that was last dealt, and returns what they have left.
-// After an error, which says what does not add up, p is of no further use.
-func (p *Progress) Take(results []plan.Result) ([]Leaving, error) {
-	if len(results) != p.Ranks {
-		return nil, fmt.Errorf("%d ranks have reported, but it had %d", len(results), p.Ranks)
+// Take counts a cover of the round that was last planned. After an error, which says what does not add up, p is of no further use.
+func (p *Progress) Take(seals []Seal) (Taken, error) {
+	r := &p.Planned
+	t := taker{Progress: p, served: p.served(&p.Set), seals: make([]map[int][]*Seal, len(r.Work)+1), places: map[*Seal]int{}}
+	t.Moved = make([]Moved, p.Ranks)
+	for at := range t.seals {
+		t.seals[at] = map[int][]*Seal{}
 	}
-	t := taker{Progress: p, results: results, served: p.served(&p.Set), slices: p.Slices(skew.Probe), left: make([]Leaving, p.Ranks)}
-	for side, pass := range p.Dealt.Passes {
-		p.Tables[side].advance(p.Slices(skew.Side(side)))
-		if len(pass.Morsels) > 0 {
-			p.Tables[side].Open = &pass
+	for i := range seals {
+		s := &seals[i]
+		if err := r.check(s, t.served); err != nil {
+			return Taken{}, err
+		}
+		if at, counts := r.placeOf(s); counts {
+			t.seals[at][s.Share], t.places[s] = append(t.seals[at][s.Share], s), i
 		}
 	}
-	for at, work := range p.Dealt.Work {
-		if err := t.take(at, &work); err != nil {
-			return nil, err
+	for side, pass := range r.Passes {
+		if table := &p.Tables[side]; len(pass.Morsels) > 0 {
+			table.Open, table.Rounds = &pass, table.Rounds+1
+			table.remove(positionsOf(pass.Morsels))
 		}
 	}
-	t.takeFlags()
-	if p.Stalled++; t.counted {
+	// The later works decide whether the rows of a fill are still needed.
+	for _, take := range []func() error{t.takeScan, t.takeLoad, t.takeFill, t.takeDecisions} {
+		if err := take(); err != nil {
+			return Taken{}, err
+		}
+	}
+	counted := len(t.Kept) > 0
+	if p.Stalled++; t.takeFlags() || counted {
 		p.Stalled = 0
-	} else if !slices.ContainsFunc(p.Dealt.Work, func(w plan.Work) bool { return w.Action == plan.Scanning }) {
+	} else {
 		p.takeBack()
 	}
-	p.Dealt = Round{}
-	return t.leavers(), cmp.Or(t.checkSaved(), p.checkFlags())
+	p.Planned = Round{}
+	slices.Sort(t.Kept)
+	return t.Taken, cmp.Or(t.checkSaved(), p.checkFlags())
+}
+
+// placeOf returns the place of a seal's Work, or the one after the last for match flags, and whether it can count.
+func (r *Round) placeOf(s *Seal) (at int, counts bool) {
+	if s.Says == plan.Flagged {
+		return len(r.Work), true
+	}
+	return s.Work, s.Says == plan.Did
+}
+
+// check returns an error unless a seal is of work that the round has.
+func (r *Round) check(s *Seal, served []plan.Ranges) error {
+	var given plan.Ranges
+	switch scans := s.Says != plan.Flagged && s.Work == r.find(plan.Scanning); {
+	case s.Says != plan.Did && s.Says != plan.Flagged && s.Says != plan.Weighed:
+		return nil
+	case s.Work < 0 || s.Work >= len(r.Work) || s.Share < 0:
+	case scans && s.Share < len(r.Slices[skew.Probe]):
+		given = plan.RangesOf(r.Slices[skew.Probe][s.Share])
+	case scans || s.Says == plan.Weighed || s.Share >= len(served):
+	case s.Says == plan.Did:
+		given = served[s.Share].Within(r.Work[s.Work].Buckets)
+	default:
+		given = served[s.Share]
+	}
+	switch {
+	case len(s.Units) == 0 || !given.Covers(s.Units):
+		return fmt.Errorf("rank %d has reported work that the round does not have", s.Rank)
+	case s.Made != s.Written:
+		return fmt.Errorf("%d rows were joined, but %d were written", s.Made, s.Written)
+	}
+	return nil
 }
 
 // takeBack puts the rows of the round's new passes back in the splits. No bucket has them, so they can be cut smaller.
 func (p *Progress) takeBack() {
-	for side, pass := range p.Dealt.Passes {
+	for side, pass := range p.Planned.Passes {
 		if len(pass.Morsels) == 0 {
 			continue
 		}
 		t := &p.Tables[side]
-		for rank, rows := range p.Dealt.Rows[side] {
-			t.Splits[rank].From -= rows
-		}
+		t.Splits = append(t.Splits, positionsOf(pass.Morsels).Spans()...)
 		if t.Open, t.Rounds = nil, t.Rounds-1; skew.Side(side) == skew.Build {
 			p.Set.Passes--
 		}
 	}
 }
 
-func (t *taker) take(at int, work *plan.Work) error {
-	build, probe, set := &t.Tables[skew.Build], &t.Tables[skew.Probe], &t.Set
-	switch {
-	case work.Action == plan.Scanning:
-		return t.takeScan(at)
-	case work.Action == plan.Filling && probe.Open != nil && work.ID == probe.Open.ID:
-		return nil // Its Loading says what became of it.
+// choose returns a cover of some work by the seals that are fit.
+func (t *taker) choose(at int, isFit func(*Seal) bool) (chosen []*Seal, units plan.Ranges) {
+	for share := range max(t.Ranks, len(t.Planned.Slices[skew.Probe])) {
+		some, more := cover(t.seals[at][share], isFit)
+		chosen, units = append(chosen, some...), append(units, more...)
 	}
-	done, count, err := t.takeBuckets(at, work)
-	switch work.Action {
-	case plan.Filling:
-		set.Passes = work.Pass + 1
-		return cmp.Or(err, build.deliver(done, count))
-	case plan.Loading:
-		t.loaded, t.sent = done, probe.Open.Morsels
-		return cmp.Or(err, probe.deliver(done, count))
-	case plan.Reflagging:
-		t.told = done
-		return err
-	}
-	waiting := build.lacking().Union(probe.lacking())
-	for _, gap := range set.afterReflagging(t.told, t.Dealt.Told) {
-		waiting = waiting.Union(gap.Buckets)
-	}
-	if early := done.Within(waiting); len(early) > 0 {
-		return fmt.Errorf("the rows of bucket %d were found to have a partner or none before it had seen all rows and keys", early[0].From)
-	}
-	set.Undecided = set.Undecided.Without(done)
-	build.Outcomes.Add(count.Outcomes)
-	return err
+	return chosen, plan.Ranges(nil).Union(units)
 }
 
-// done returns a rank's part of some work, and counts its files.
-func (t *taker) done(rank, at int) (d plan.Done, _ error) {
-	if all := t.results[rank].Done; at < len(all) {
-		d = all[at]
-	}
-	if t.Written += d.Written; d.Made != d.Written {
-		return d, fmt.Errorf("%d rows were joined, but %d were written", d.Made, d.Written)
-	}
-	if !d.OK && d.Written > 0 {
-		return d, fmt.Errorf("rank %d has left its work, but %d rows were written", rank, d.Written)
-	}
-	if d.Written > 0 && len(d.Where) > 0 {
-		t.Spooled = append(t.Spooled, d.Where)
-	}
-	return d, nil
-}
-
-// takeBuckets returns those for which some work is done, and the sum of their counts.
-func (t *taker) takeBuckets(at int, work *plan.Work) (done plan.Ranges, sum plan.Count, _ error) {
-	for rank, served := range t.served {
-		buckets := served.Within(work.Buckets)
-		switch d, err := t.done(rank, at); {
-		case err != nil:
-			return nil, sum, err
-		case !d.OK:
-			t.left[rank].Buckets = max(t.left[rank].Buckets, buckets.Len())
-		case len(buckets) > 0:
-			done, t.counted = append(done, buckets...), true
-			sum.Add(d.Count)
-			switch work.Action {
-			case plan.Loading:
-				t.Found.Merge(d.Matched)
-			case plan.Deciding:
-				t.Flagged.Merge(d.Matched)
-			case plan.Filling:
-				t.Set.Saved = append(t.Set.Saved, Saved{plan.Stored{Set: work.Set, Pass: work.Pass, Buckets: buckets, Where: d.Where}, d.Footprint})
-			}
-		case d.Count != plan.Count{}:
-			return nil, sum, fmt.Errorf("rank %d has counted rows, but was given no bucket", rank)
+// keep counts the seals of some work and their files, and returns the sum of their counts.
+func (t *taker) keep(at int, chosen []*Seal) (sum plan.Count) {
+	work, own := &t.Planned.Work[at], make([]int, t.Ranks)
+	for _, s := range chosen {
+		t.Kept, t.Written = append(t.Kept, t.places[s]), t.Written+s.Written
+		if sum.Add(s.Count); s.Written > 0 && len(s.Where) > 0 {
+			t.Spooled = append(t.Spooled, s.Where)
+		}
+		if s.Rank == s.Share {
+			own[s.Rank] += s.Units.Len()
 		}
 	}
-	return plan.Ranges(nil).Union(done), sum, nil
+	for rank := range t.Moved {
+		switch m := &t.Moved[rank]; {
+		case work.Action == plan.Scanning:
+			m.Rows = t.Planned.Slices[skew.Probe][rank].Rows() - int64(own[rank])
+		case work.Action != plan.Deciding || t.Planned.find(plan.Scanning) < 0: // A server that has not heard all keys cannot decide, through no fault of its own.
+			m.Buckets = max(m.Buckets, t.served[rank].Within(work.Buckets).Len()-own[rank])
+		}
+	}
+	return sum
+}
+
+func (t *taker) takeScan() error {
+	at, probe := t.Planned.find(plan.Scanning), &t.Tables[skew.Probe]
+	if at < 0 {
+		return nil
+	}
+	chosen, rows := t.choose(at, nil)
+	for _, s := range chosen {
+		switch given := int64(s.Units.Len()); {
+		case s.Read != given:
+			return fmt.Errorf("rank %d has sealed %d rows, but %d were read", s.Rank, given, s.Read)
+		case s.Outcomes.Rows() != given && !t.Shape.Uncounted[skew.Probe]:
+			return fmt.Errorf("rank %d has sealed %d rows, but %d were found to have a partner or none", s.Rank, given, s.Outcomes.Rows())
+		}
+		t.Found.Merge(s.Matched)
+		for _, m := range s.Morsels {
+			t.scanned = append(t.scanned, Morsel{Span: m.Span, Maker: s.Rank, Stay: m.Stay, Asked: m.Asked})
+		}
+	}
+	if len(t.Set.Undecided) > 0 && (!slices.Equal(positionsOf(t.scanned), rows) || rowsOf(t.scanned) != int64(rows.Len())) {
+		return errors.New("the morsels that were looked up are not those that were sealed")
+	}
+	probe.Outcomes.Add(t.keep(at, chosen).Outcomes)
+	probe.Rounds++
+	probe.remove(rows)
+	return probe.cover(rows)
+}
+
+func (t *taker) takeLoad() error {
+	at, probe := t.Planned.find(plan.Loading), &t.Tables[skew.Probe]
+	if at < 0 {
+		return nil
+	}
+	chosen, buckets := t.choose(at, nil)
+	for _, s := range chosen {
+		t.Found.Merge(s.Matched)
+	}
+	t.loaded, t.sent = buckets, probe.Open.Morsels
+	return probe.deliver(buckets, t.keep(at, chosen))
+}
+
+// filling returns the place of the round's Filling of the step's own set, or -1. What became of rows that only pass is up to their Loading.
+func (r *Round) filling() int {
+	if load := r.find(plan.Loading); r.find(plan.Filling) == 0 && load != 1 {
+		return 0
+	}
+	return -1
+}
+
+// takeFill counts rows that were not saved only for buckets that no later round needs.
+func (t *taker) takeFill() error {
+	at := t.Planned.filling()
+	if at < 0 {
+		return nil
+	}
+	work, needed := &t.Planned.Work[at], t.needed()
+	if deciding := t.Planned.find(plan.Deciding); !t.Shape.Dispensable {
+		var decided plan.Ranges
+		if deciding >= 0 {
+			_, decided = t.choose(deciding, t.mayDecide)
+		}
+		needed = needed.Union(t.Set.Undecided.Without(decided))
+	}
+	chosen, buckets := t.choose(at, func(s *Seal) bool { return len(s.Where) > 0 || !needed.Meets(s.Units) })
+	for _, s := range chosen {
+		t.Set.Saved = append(t.Set.Saved, Saved{plan.Stored{Set: work.Set, Pass: work.Pass, Buckets: s.Units, Where: s.Where}, s.Footprint})
+	}
+	t.Set.Passes = work.Pass + 1
+	return t.Tables[skew.Build].deliver(buckets, t.keep(at, chosen))
+}
+
+// needed returns the buckets in which later rounds may look rows up.
+func (t *taker) needed() plan.Ranges {
+	if probe := &t.Tables[skew.Probe]; t.Planned.Final && !probe.Unread() {
+		return probe.lacking()
+	}
+	return plan.Below(t.Set.Buckets)
+}
+
+// mayDecide reports whether all rows that a Deciding's buckets have taken count.
+func (t *taker) mayDecide(s *Seal) bool { return !t.Tables[skew.Probe].lacking().Meets(s.Units) }
+
+func (t *taker) takeDecisions() error {
+	r, build := &t.Planned, &t.Tables[skew.Build]
+	at := r.find(plan.Deciding)
+	if at < 0 {
+		return nil
+	}
+	scanning, loads, tells := positionsOf(r.Scanned), r.bucketsOf(plan.Loading), r.bucketsOf(plan.Reflagging)
+	chosen, buckets := t.choose(at, func(s *Seal) bool { return t.mayDecide(s) && !build.lacking().Meets(s.Units) })
+	for _, s := range chosen {
+		if h := &s.Heard; !h.Scanned.Covers(scanning) || !h.Loaded && loads.Meets(s.Units) || !h.Told && tells.Meets(s.Units) {
+			return fmt.Errorf("the rows of bucket %d were found to have a partner or none before it had seen all rows and keys", s.Units[0].From)
+		}
+		t.Flagged.Merge(s.Matched)
+	}
+	t.Set.Undecided = t.Set.Undecided.Without(buckets)
+	build.Outcomes.Add(t.keep(at, chosen).Outcomes)
+	return nil
+}
+
+// bucketsOf returns those of some kind of work.
+func (r *Round) bucketsOf(action plan.Action) plan.Ranges {
+	if at := r.find(action); at >= 0 {
+		return r.Work[at].Buckets
+	}
+	return nil
 }
 
 // lacking returns the buckets that have yet to take the open pass.
@@ -165,6 +276,7 @@ func (t *Table) deliver(buckets plan.Ranges, count plan.Count) error {
 	pass := t.Open
 	pass.Count.Add(count)
 	t.Outcomes.Add(count.Outcomes)
+	t.Passed += count.Passed
 	switch pass.Lacking = pass.Lacking.Without(buckets); {
 	case len(pass.Lacking) > 0:
 		return nil
@@ -174,108 +286,64 @@ func (t *Table) deliver(buckets plan.Ranges, count plan.Count) error {
 		return fmt.Errorf("%d rows were sent, but %d were received", pass.Count.Sent, pass.Count.Received)
 	}
 	t.Open = nil
-	return cmp.Or(t.cover(pass.Morsels), pass.checkContents())
+	return cmp.Or(t.cover(positionsOf(pass.Morsels)), pass.checkContents())
 }
 
-func (t *taker) takeScan(at int) error {
-	probe, asked := &t.Tables[skew.Probe], make([][]uint64, t.Ranks)
-	for rank, slice := range t.slices {
-		switch d, err := t.done(rank, at); {
-		case err != nil:
-			return err
-		case !d.OK:
-			t.left[rank].Rows = slice.Rows()
-			probe.leave(slice)
-		case d.Read != slice.Rows():
-			return fmt.Errorf("rank %d was given %d rows, but %d were read", rank, slice.Rows(), d.Read)
-		case d.Outcomes.Rows() != slice.Rows() && !t.Shape.Uncounted[skew.Probe]:
-			return fmt.Errorf("rank %d was given %d rows, but %d were found to have a partner or none", rank, slice.Rows(), d.Outcomes.Rows())
-		default:
-			t.counted = t.counted || slice.Rows() > 0
-			probe.Outcomes.Add(d.Outcomes)
-			t.Found.Merge(d.Matched)
-			asked[rank] = d.Asked
-		}
-	}
-	for i, m := range t.Dealt.Scanned {
-		if sums := asked[m.Maker]; len(sums) > 0 {
-			t.Dealt.Scanned[i].Asked, asked[m.Maker] = sums[0], sums[1:]
-		}
-	}
-	t.scanned = slices.DeleteFunc(t.Dealt.Scanned, func(m Morsel) bool { return m.Rows() == 0 || t.left[m.Maker].Rows > 0 })
-	return probe.cover(t.scanned)
-}
-
-// takeFlags keeps the flags of the buckets that are still undecided, and notes what they lack.
+// takeFlags keeps the flags of the buckets that are still undecided, and notes what they lack. It reports whether any were told of keys.
 // A flag is that of a row's place in its bucket, which is settled only when all the rows are saved.
-func (t *taker) takeFlags() {
+func (t *taker) takeFlags() (anyTold bool) {
 	set, unsaved := &t.Set, t.Tables[skew.Build].lacking()
 	var flags []plan.Stored
-	var flagged, deaf, unheard plan.Ranges
-	for rank, r := range t.results {
-		if buckets := t.served[rank].Within(set.Undecided).Without(unsaved); len(buckets) > 0 && len(r.Flags) > 0 {
-			f := r.Flags[0]
-			flags, flagged = append(flags, plan.Stored{Set: f.Set, Buckets: buckets, Where: f.Where}), append(flagged, buckets...)
-			if t.anyScanned(f.Unheard) {
-				deaf, unheard = append(deaf, buckets...), append(unheard, f.Unheard...)
-			}
+	var flagged, told, loaded, deaf, unheard plan.Ranges
+	chosen, _ := t.choose(len(t.Planned.Work), nil)
+	scanned := positionsOf(t.scanned)
+	for _, s := range chosen {
+		buckets := s.Units.Within(set.Undecided).Without(unsaved)
+		if len(buckets) == 0 {
+			continue
+		}
+		flags, flagged = append(flags, plan.Stored{Buckets: buckets, Where: s.Where}), append(flagged, buckets...)
+		if s.Heard.Told {
+			told = append(told, buckets...)
+		}
+		if s.Heard.Loaded {
+			loaded = append(loaded, buckets...)
+		}
+		if lacks := scanned.Without(s.Heard.Scanned); len(lacks) > 0 {
+			deaf, unheard = append(deaf, buckets...), unheard.Union(lacks)
 		}
 	}
-	flagged, unheard = plan.Ranges(nil).Union(flagged), plan.Ranges(nil).Union(unheard)
+	flagged, told, loaded = plan.Ranges(nil).Union(flagged), plan.Ranges(nil).Union(told).Within(t.Planned.bucketsOf(plan.Reflagging)), plan.Ranges(nil).Union(loaded)
 	set.replaceFlags(flags)
-	set.Gaps = set.afterReflagging(t.told.Within(flagged), t.Dealt.Told)
-	lost := set.Undecided.Without(flagged)
-	set.lack(lost, t.scanned)
-	set.lack(lost.Within(t.loaded), t.sent)
-	set.lack(deaf, slices.DeleteFunc(t.scanned, func(m Morsel) bool { return !unheard.Has(m.Maker) }))
+	set.Gaps = set.afterReflagging(told, t.Planned.Told)
+	set.lack(set.Undecided.Without(flagged), t.scanned)
+	set.lack(set.Undecided.Within(t.loaded).Without(loaded), t.sent)
+	set.lack(deaf, slices.DeleteFunc(t.scanned, func(m Morsel) bool { return !unheard.Meets(plan.RangesOf(m.Span)) }))
+	if t.Shape.Dispensable && (len(set.Gaps) > 0 || set.unsaved().Meets(set.Undecided)) {
+		t.Shape.NoDeciding, t.Shape.FlagsLost, t.Shape.Uncounted[skew.Build] = true, true, true
+		set.Undecided, set.Flags, set.Gaps = nil, nil, nil
+	}
+	return len(told) > 0
 }
 
-// anyScanned reports whether any of some ranks has done rows of the Scanning. The keys of those that were left will come again.
-func (t *taker) anyScanned(ranks plan.Ranges) bool {
-	return slices.ContainsFunc(ranks, func(r plan.Range) bool {
-		i, _ := slices.BinarySearchFunc(t.scanned, r.From, func(m Morsel, rank int) int { return m.Maker - rank })
-		return i < len(t.scanned) && t.scanned[i].Maker < r.To
-	})
+// unsaved returns the buckets of which some rows have counted, but are not in the store.
+func (s *Set) unsaved() (buckets plan.Ranges) {
+	for _, saved := range s.Saved {
+		if len(saved.Where) == 0 {
+			buckets = append(buckets, saved.Buckets...)
+		}
+	}
+	return plan.Ranges(nil).Union(buckets)
 }
 
 // checkSaved returns an error if a later round may need rows that a server has not saved.
 func (t *taker) checkSaved() error {
-	probe := &t.Tables[skew.Probe]
-	unread, wanted := probe.Unread(), t.Set.Undecided.Union(probe.lacking())
-	for _, s := range t.Set.Saved {
-		if len(s.Where) == 0 && (unread || len(s.Buckets.Within(wanted)) > 0) {
-			return fmt.Errorf("bucket %d is still needed, but its rows were not saved", s.Buckets[0].From)
-		}
+	probe, unsaved := &t.Tables[skew.Probe], t.Set.unsaved()
+	if !probe.Unread() {
+		unsaved = unsaved.Within(t.Set.Undecided.Union(probe.lacking()))
+	}
+	if len(unsaved) > 0 {
+		return fmt.Errorf("bucket %d is still needed, but its rows were not saved", unsaved[0].From)
 	}
 	return nil
-}
-
-// leavers returns those that have left work, and remembers why.
-func (t *taker) leavers() (left []Leaving) {
-	const longestRest = 6 // doublings
-	late := map[int]Rest{}
-	for rank, rest := range t.Late {
-		late[rank] = Rest{rest.Times, max(rest.Rounds-1, 0)}
-	}
-	t.Late, t.Lost = late, nil
-	for rank, l := range t.left {
-		r := &t.results[rank]
-		l.Rank, l.Why = rank, r.Left
-		if l.Why == "" && len(r.Done)+len(r.Flags) == 0 {
-			l.Why = plan.Closed
-		}
-		if l.Why == "" || l.Rows == 0 && l.Buckets == 0 { // A server that has not heard all keys cannot decide, through no fault of its own.
-			continue
-		}
-		switch left = append(left, l); l.Why {
-		case plan.Late:
-			late[rank] = Rest{late[rank].Times + 1, 1 << min(late[rank].Times, longestRest)}
-		case plan.Replaced, plan.Closed:
-			// A new worker that has got its buckets meanwhile can help with rows. But it would be alone with those of a pass.
-			if caughtUp := l.Why == plan.Replaced && (len(r.Flags) > 0 || l.Buckets == 0); !caughtUp || t.Tables[skew.Probe].Open != nil {
-				t.Lost.Add(rank)
-			}
-		}
-	}
-	return left
 }

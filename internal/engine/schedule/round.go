@@ -19,20 +19,20 @@ type Stages struct {
 	Held, Passing plan.SetID
 }
 
-// An Order is what the planner wants of a round. Work that earlier rounds have left unfinished comes first.
-type Order struct {
+// A Wish is what the planner wants of a round. Work that earlier rounds have left unfinished comes first.
+type Wish struct {
 	Stages
 	// Reads says, by skew.Side, which tables the round is for. Of each split it takes the first of so many Parts.
 	Reads [2]bool
 	Parts int
-	// Morsels cuts a rank's slice of a table. Empty ones are dropped, unless the ranks go InStep through the probe table's.
+	// Morsels cuts a rank's slice of a table. Empty ones are dropped.
 	Morsels func(side skew.Side, slice split.Span) []split.Span
-	InStep  bool
 	Shuffle bool
 	Sizes   plan.Sizes
 }
 
 // A Morsel is a plan.Morsel with its first Maker. If the job has fewer ranks by now, that wraps around.
+// In a Scanning it is the number of its share, and a share beyond the ranks has no worker until it is dealt.
 type Morsel struct {
 	split.Span
 	Maker, Stay int
@@ -40,6 +40,14 @@ type Morsel struct {
 }
 
 func byRows(a, b Morsel) int { return cmp.Compare(a.From, b.From) }
+
+func positionsOf(morsels []Morsel) plan.Ranges {
+	spans := make([]split.Span, len(morsels))
+	for i, m := range morsels {
+		spans[i] = m.Span
+	}
+	return plan.RangesOf(spans...)
+}
 
 func rowsOf(morsels []Morsel) (rows int64) {
 	for _, m := range morsels {
@@ -57,7 +65,7 @@ type Pass struct {
 	// Lacking are the buckets that have yet to take it, and Count is the sum of the others'.
 	Lacking plan.Ranges
 	Count   plan.Count
-	// Recut says that its buckets need not all get their rows in the same pieces: it was resized, or went through the store.
+	// Recut says that its buckets need not all get their rows in the same pieces: it was resized.
 	Recut bool
 	// Each of its Halvings gives a rank half as many of those buckets at once.
 	Halvings Halvings
@@ -66,19 +74,24 @@ type Pass struct {
 // Rows returns those of its morsels.
 func (p *Pass) Rows() int64 { return rowsOf(p.Morsels) }
 
-// A Round is what Deal has given out. Nothing else changes until it is taken, so it can be dealt again.
+// A Round is what Plan has given out. Nothing else changes until it is taken, so it can be planned again.
 type Round struct {
 	Work []plan.Work
-	// Rows has, by skew.Side and rank, how many it takes off the splits, and Passes the passes that it begins with those.
-	Rows   [2][]int64
+	// Slices has, by skew.Side, what it takes of each split, and Passes the passes that it begins with those.
+	Slices [2][]split.Span
 	Passes [2]Pass
 	// Scanned are the morsels of its Scanning, and Told those of its Reflagging.
 	Scanned, Told []Morsel
+	// Final says that it has all rows that remain, so that no later round needs the set unless some work is left.
+	Final bool
 }
 
-// HasNewRows reports whether it takes any off the splits.
-func (r *Round) HasNewRows() bool {
-	return slices.ContainsFunc(slices.Concat(r.Rows[:]...), func(rows int64) bool { return rows > 0 })
+// HasNewRows reports whether it takes any of the splits.
+func (r *Round) HasNewRows() bool { return hasRows(slices.Concat(r.Slices[:]...)) }
+
+// find returns the place of its first work of some kind, or -1.
+func (r *Round) find(action plan.Action) int {
+	return slices.IndexFunc(r.Work, func(w plan.Work) bool { return w.Action == action })
 }
 
 // Waves returns the most morsels of its Scanning that a rank has, and the rows of the largest.
@@ -94,28 +107,19 @@ func (r *Round) Waves() (waves int, rows int64) {
 	return waves, rows
 }
 
-// Slices returns, by rank, what the round last dealt takes off the splits of a table.
-func (p *Progress) Slices(side skew.Side) (heads []split.Span) {
-	for rank, rows := range p.Dealt.Rows[side] {
-		from := p.Tables[side].Splits[rank].From
-		heads = append(heads, split.Span{From: from, To: from + rows})
-	}
-	return heads
-}
-
-// A dealer makes one round.
-type dealer struct {
+// A drafter makes one round.
+type drafter struct {
 	*Progress
-	Order
+	Wish
 	shares []plan.Share
 	// putOff says, by skew.Side, that some buckets lack the open pass and are not given it.
 	putOff [2]bool
 }
 
-// Deal returns the next round's work and each rank's share, whose morsels have no pieces yet.
-func (p *Progress) Deal(o Order) ([]plan.Work, []plan.Share) {
-	d, set := dealer{Progress: p, Order: o, shares: make([]plan.Share, p.Ranks)}, &p.Set
-	p.Dealt = Round{}
+// Plan returns the next round's work and each rank's share, whose morsels have no pieces yet.
+func (p *Progress) Plan(o Wish) ([]plan.Work, []plan.Share) {
+	d, set := drafter{Progress: p, Wish: o, shares: make([]plan.Share, p.Ranks)}, &p.Set
+	p.Planned = Round{}
 	if open := p.Tables[skew.Build].Open != nil; open || o.Reads[skew.Build] {
 		work := plan.Work{Action: plan.Filling, Stage: o.Fill, Set: o.Held, Pass: set.Passes}
 		if open {
@@ -123,23 +127,23 @@ func (p *Progress) Deal(o Order) ([]plan.Work, []plan.Share) {
 		}
 		d.fill(skew.Build, work)
 	}
-	if o.Reads[skew.Probe] && d.allDealt(skew.Build) {
+	if o.Reads[skew.Probe] && d.hasAll(skew.Build) {
 		d.probe()
-		if d.tell() && d.allDealt(skew.Probe) {
+		if p.Planned.Final = d.hasAll(skew.Probe); d.tell() && p.Planned.Final {
 			d.decide()
 		}
 	}
 	p.Locate(set, o.Held, d.shares)
-	return slices.Clone(p.Dealt.Work), d.shares
+	return slices.Clone(p.Planned.Work), d.shares
 }
 
-// allDealt reports whether the round has all rows of a table that remain.
-func (d *dealer) allDealt(side skew.Side) bool {
+// hasAll reports whether the round has all rows of a table that remain.
+func (d *drafter) hasAll(side skew.Side) bool {
 	t := &d.Tables[side]
-	return !d.putOff[side] && (!t.Unread() || len(t.Left) == 0 && slices.Equal(d.Slices(side), t.Splits))
+	return !d.putOff[side] && (!t.Unread() || slices.Equal(d.Planned.Slices[side], t.Splits))
 }
 
-func (d *dealer) probe() {
+func (d *drafter) probe() {
 	if t := &d.Tables[skew.Probe]; d.Shuffle || t.Open != nil {
 		work := plan.Work{Action: plan.Filling, Stage: d.Send, Set: d.Passing, Pass: t.Rounds}
 		if t.Open != nil {
@@ -148,28 +152,28 @@ func (d *dealer) probe() {
 		if buckets := d.fill(skew.Probe, work); len(buckets) > 0 {
 			d.add(plan.Work{Action: plan.Loading, Stage: d.Join, Set: d.Passing, Pass: work.Pass, Buckets: buckets}, nil)
 		}
-	} else if morsels := d.cut(skew.Probe, d.InStep); rowsOf(morsels) > 0 {
-		d.Dealt.Scanned = morsels
+	} else if morsels := d.cut(skew.Probe); rowsOf(morsels) > 0 {
+		d.Planned.Scanned = morsels
 		d.add(plan.Work{Action: plan.Scanning, Stage: d.Lookup}, morsels)
 	}
 }
 
 // tell adds a Reflagging if any flags have gaps. It reports whether the round leaves none of those out.
-func (d *dealer) tell() (all bool) {
+func (d *drafter) tell() (all bool) {
 	untold := d.Set.untold()
 	if len(untold.Morsels) > 0 {
 		d.IDs++
-		d.Dealt.Told = d.halvedMorsels(untold.Morsels, d.Set.ReflaggingHalvings)
-		d.add(plan.Work{Action: plan.Reflagging, Stage: d.Lookup, Set: d.Held, Buckets: untold.Buckets, ID: d.IDs}, d.Dealt.Told)
+		d.Planned.Told = d.halvedMorsels(untold.Morsels, d.Set.ReflaggingHalvings)
+		d.add(plan.Work{Action: plan.Reflagging, Stage: d.Lookup, Set: d.Held, Buckets: untold.Buckets, ID: d.IDs}, d.Planned.Told)
 	}
-	return len(d.Dealt.Told) == len(untold.Morsels)
+	return len(d.Planned.Told) == len(untold.Morsels)
 }
 
 // decide adds a Deciding. A rank that decides saves neither rows nor flags, so one of only some buckets waits for a round of its own.
-func (d *dealer) decide() {
+func (d *drafter) decide() {
 	work := plan.Work{Action: plan.Deciding, Stage: d.Decide, Set: d.Held, Buckets: d.Set.Undecided}
 	if h := d.Set.DecidingHalvings; h > 0 {
-		if len(d.Dealt.Work) > 0 {
+		if len(d.Planned.Work) > 0 {
 			return
 		}
 		work.Buckets = d.halved(work.Buckets, h)
@@ -180,18 +184,17 @@ func (d *dealer) decide() {
 }
 
 // fill adds a table's open pass, or else a new one if that has any rows. It returns the buckets that are to take it.
-func (d *dealer) fill(side skew.Side, work plan.Work) plan.Ranges {
+func (d *drafter) fill(side skew.Side, work plan.Work) plan.Ranges {
 	pass := d.Tables[side].Open
 	if pass != nil {
 		work.Again = new(pass.Sizes)
-	} else if morsels := d.cut(side, false); len(morsels) > 0 {
+	} else if morsels := d.cut(side); len(morsels) > 0 {
 		d.IDs++
-		pass = &d.Dealt.Passes[side]
+		pass = &d.Planned.Passes[side]
 		*pass = Pass{ID: d.IDs, Morsels: morsels, Sizes: d.Sizes, Lacking: plan.Below(d.Set.Buckets)}
 	} else {
 		return nil
 	}
-	pass.Recut = pass.Recut || d.InStep
 	work.ID, work.Buckets = pass.ID, pass.Lacking
 	if pass.Halvings > 0 {
 		work.Buckets = d.halved(pass.Lacking, pass.Halvings)
@@ -208,26 +211,29 @@ func (p *Progress) Resize(pass *Pass, z plan.Sizes) {
 }
 
 // cut takes the round's slices of a table, and returns their morsels.
-func (d *dealer) cut(side skew.Side, keepEmpty bool) (morsels []Morsel) {
-	for rank, slice := range d.Tables[side].slices(d.Parts, side == skew.Build) {
-		d.Dealt.Rows[side] = append(d.Dealt.Rows[side], slice.Rows())
+func (d *drafter) cut(side skew.Side) (morsels []Morsel) {
+	d.Planned.Slices[side] = d.Tables[side].slices(d.Parts, side == skew.Build)
+	for share, slice := range d.Planned.Slices[side] {
 		// Rows that may go anywhere stay in the partition of which the rank has the most.
-		stay := (2*rank + 1) * d.Set.Buckets / place.Cut / (2 * d.Ranks)
+		stay := (2*(share%d.Ranks) + 1) * d.Set.Buckets / place.Cut / (2 * d.Ranks)
 		for _, span := range d.Morsels(side, slice) {
-			if span.Rows() > 0 || keepEmpty {
-				morsels = append(morsels, Morsel{Span: span, Maker: rank, Stay: stay})
+			if span.Rows() > 0 {
+				morsels = append(morsels, Morsel{Span: span, Maker: share, Stay: stay})
 			}
 		}
 	}
 	return morsels
 }
 
-func (d *dealer) add(work plan.Work, morsels []Morsel) {
-	at := len(d.Dealt.Work)
+func (d *drafter) add(work plan.Work, morsels []Morsel) {
+	at := len(d.Planned.Work)
 	for rank := range d.shares {
 		d.shares[rank].Morsels = append(d.shares[rank].Morsels, nil)
 	}
 	for _, m := range morsels {
+		if work.Action == plan.Scanning && m.Maker >= d.Ranks {
+			continue
+		}
 		own := &d.shares[m.Maker%d.Ranks].Morsels[at]
 		*own = append(*own, plan.Morsel{Span: m.Span, Stay: m.Stay, Asked: m.Asked})
 		work.Tags += plan.Tag(m.Maker%d.Ranks, len(*own)-1, m.Span)
@@ -241,12 +247,12 @@ func (d *dealer) add(work plan.Work, morsels []Morsel) {
 		}
 	}
 	work.Rows = rowsOf(morsels)
-	d.Dealt.Work = append(d.Dealt.Work, work)
+	d.Planned.Work = append(d.Planned.Work, work)
 }
 
-// DealSample returns a round that samples all splits. Nothing of it is to be taken.
-func (p *Progress) DealSample(s Stages, small bool) ([]plan.Work, []plan.Share) {
-	d := dealer{Progress: &Progress{Ranks: p.Ranks}, shares: make([]plan.Share, p.Ranks)}
+// PlanSample returns a round that samples all splits. Nothing of it is to be taken.
+func (p *Progress) PlanSample(s Stages, small bool) ([]plan.Work, []plan.Share) {
+	d := drafter{Progress: &Progress{Ranks: p.Ranks}, shares: make([]plan.Share, p.Ranks)}
 	for side, stage := range [2]int{skew.Build: s.Fill, skew.Probe: s.Lookup} {
 		var morsels []Morsel
 		for rank := range plan.Below(p.Ranks).Without(p.Away).All {
@@ -254,12 +260,12 @@ func (p *Progress) DealSample(s Stages, small bool) ([]plan.Work, []plan.Share) 
 		}
 		d.add(plan.Work{Action: plan.Sampling, Stage: stage, Set: s.Held, Small: small}, morsels)
 	}
-	return d.Dealt.Work, d.shares
+	return d.Planned.Work, d.shares
 }
 
-// DealFinish returns a round in which one rank writes a file with no rows. Nothing of it is to be taken.
-func (p *Progress) DealFinish(s Stages) ([]plan.Work, []plan.Share) {
-	d := dealer{Progress: &Progress{Ranks: p.Ranks}, shares: make([]plan.Share, p.Ranks)}
+// PlanFinish returns a round in which one rank writes a file with no rows. Nothing of it is to be taken.
+func (p *Progress) PlanFinish(s Stages) ([]plan.Work, []plan.Share) {
+	d := drafter{Progress: &Progress{Ranks: p.Ranks}, shares: make([]plan.Share, p.Ranks)}
 	d.add(plan.Work{Action: plan.Finishing, Stage: s.Lookup}, []Morsel{{Maker: plan.Below(p.Ranks).Without(p.Away)[0].From}})
-	return d.Dealt.Work, d.shares
+	return d.Planned.Work, d.shares
 }

@@ -1,0 +1,266 @@
+package schedule
+
+import (
+	"time"
+
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// The Dealer's times. None of them matters to the result.
+const (
+	// RoundTime is how long a Scanning goes on before it is saved, and so the most that a killed submitter loses.
+	RoundTime = time.Minute
+	// dealEvery bounds how often the estimates are worked out, since thousands of seals can come in a second.
+	dealEvery = 50 * time.Millisecond
+	// dealLatency is what dealt work takes however small it is: a request for its rows, one for their partners, and a new file.
+	dealLatency = 300 * time.Millisecond
+	// leastGain is by how much a copy must be sooner. Less is no more than a few lost packets.
+	leastGain = 500 * time.Millisecond
+	// When most workers have ended their own work, the others are waited for lastWords if they are behind already, and otherwise for at least longWait.
+	lastWords, longWait = 300 * time.Millisecond, 2 * time.Second
+	// mostLosses is how many workers some work may outlive in one round. It may be what ends them, and the coordinator counts such errors by rounds.
+	mostLosses = 3
+)
+
+// A Presence is what the coordinator knows of a rank: see lockstep.RankState.
+type Presence struct {
+	Worker            uint64
+	Missing, Finished bool
+	Left              time.Duration
+}
+
+// Terms are what a Dealer needs beside the round.
+type Terms struct {
+	// Divide cuts some positions of the Scanning into at most so many spans, and Pieces says how to read one.
+	Divide func(s split.Span, n int) []split.Span
+	Pieces func(s split.Span) []plan.Piece
+	// Life is a worker's, and MaxRows the most that the round may write. Either may be zero.
+	Life    time.Duration
+	MaxRows int64
+}
+
+// A Dealer directs the workers of one round, from their seals alone. It gives those that are nearly through some work of whoever would
+// end last, and says when the round ends. All that it says is a hint: only Take decides what counts. See journal/work-by-the-piece.md.
+type Dealer struct {
+	Terms
+	progress *Progress
+	served   []plan.Ranges
+	now      time.Duration
+	workers  []*worker // by rank
+	rows     *rowDealer
+	buckets  *bucketDealer
+	dealtAt  time.Duration
+	lastID   uint64
+
+	// refused says that the planner must see a worker's result, so that nothing more is dealt.
+	refused bool
+	// ending is when no more rows were to be begun, and rested when most workers had ended their own work after that. Each is never until then.
+	ending, rested time.Duration
+	windsUp, stops bool
+}
+
+const never = time.Duration(1 << 62)
+
+// A worker holds a rank, or is expected to.
+type worker struct {
+	Presence
+	rank int
+	// id stays while the rank is vacant. It is zero until a worker has come.
+	id        uint64
+	successor bool
+	// rested says that its own work has ended, and overtaken that others have done some of it.
+	rested, overtaken bool
+	// stale says that its last order is out of date.
+	stale bool
+	queue
+	buckets []*bucketDeal
+}
+
+func (w *worker) isLive() bool { return w.Worker != 0 && !w.Missing && !w.Finished }
+
+// isBehind reports whether the round should not count on it.
+func (w *worker) isBehind() bool { return w.Missing || w.successor || w.overtaken }
+
+// NewDealer returns one for the round that p has last planned. It does not change p.
+func NewDealer(p *Progress, t Terms) *Dealer {
+	d := &Dealer{Terms: t, progress: p, served: p.served(&p.Set), dealtAt: -dealEvery, ending: never, rested: never}
+	for rank := range p.Ranks {
+		d.workers = append(d.workers, &worker{rank: rank})
+	}
+	d.rows, d.buckets = newRowDealer(d), newBucketDealer(d)
+	return d
+}
+
+// newID names a deal. No earlier dealer of the round is likely to have used the name.
+func (d *Dealer) newID() uint64 {
+	d.lastID = max(d.lastID+1, uint64(d.now))
+	return d.lastID
+}
+
+// meet returns a rank's record, once that is of some worker.
+func (d *Dealer) meet(rank int, id uint64) *worker {
+	w := d.workers[rank]
+	switch {
+	case id <= w.id:
+		return w
+	case w.id != 0:
+		last := w
+		w = &worker{rank: rank, successor: true, queue: d.rows.inherit(last)}
+		d.buckets.drop(last, func(*bucketDeal) bool { return true })
+		d.workers[rank] = w
+	}
+	w.id, w.since, w.stale = id, d.now, w.stale || w.successor || d.windsUp || d.stops
+	return w
+}
+
+// Sealed takes a seal, at some time into the round.
+func (d *Dealer) Sealed(now time.Duration, s Seal) error {
+	round := &d.progress.Planned
+	if err := round.check(&s, d.served); err != nil {
+		return err
+	}
+	d.now = now
+	w := d.meet(s.Rank, s.Worker)
+	switch at, counts := round.placeOf(&s); {
+	case counts && at == d.rows.at:
+		d.rows.sealed(w, &s)
+	case counts:
+		d.buckets.sealed(at, &s)
+	case s.Says == plan.Weighed:
+		d.rows.weigh(&s)
+	case s.Says == plan.Refused:
+		d.refused = true
+	case w.id != s.Worker:
+	case s.Says == plan.Rested:
+		w.rested = true
+	case s.Says == plan.Dropped:
+		d.rows.drop(w, func(t *task) bool { return t.deal.ID == s.Deal })
+		d.buckets.drop(w, func(b *bucketDeal) bool { return b.ID == s.Deal })
+	}
+	return nil
+}
+
+// Deal returns the orders that have changed, by rank.
+func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Order {
+	d.now = now
+	for rank, present := range ranks {
+		d.meet(rank, present.Worker).Presence = present
+		d.refused = d.refused || present.Finished // An earlier coordinator has stopped it.
+	}
+	if !d.stops {
+		d.advance()
+	}
+	orders := map[int]plan.Order{}
+	for _, w := range d.workers {
+		if w.stale && w.Worker != 0 {
+			orders[w.rank], w.stale = d.orderOf(w), false
+		}
+	}
+	return orders
+}
+
+func (d *Dealer) orderOf(w *worker) plan.Order {
+	o := plan.Order{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Stop: d.stops, Successor: w.successor}
+	for _, t := range w.tasks {
+		if t.isDealt() {
+			o.Deals = append(o.Deals, t.deal)
+		}
+	}
+	for _, b := range w.buckets {
+		o.Deals = append(o.Deals, b.Deal)
+	}
+	return o
+}
+
+func (d *Dealer) advance() {
+	if d.ending == never && (d.refused || d.rows.areOver() || d.isTimeUp()) {
+		d.ending, d.dealtAt = d.now, d.now-dealEvery
+	}
+	if d.now-d.dealtAt >= dealEvery && !d.refused {
+		if d.dealtAt = d.now; d.ending == never {
+			d.rows.deal()
+		}
+		d.buckets.deal()
+	}
+	// Once all rows are covered, flags that only the summary needs are of use only if they have every key.
+	windsUp := d.ending != never && d.rows.at >= 0 && !(d.progress.Shape.Dispensable && d.rows.areCovered())
+	stops := d.isOver()
+	if stops || windsUp && !d.windsUp {
+		d.windsUp, d.stops = windsUp, stops
+		for _, w := range d.workers {
+			w.stale = true
+		}
+	}
+}
+
+// isPatient reports whether rounds have counted so little that no live worker may be stopped.
+func (d *Dealer) isPatient() bool { return d.progress.Stalled >= patientStalls }
+
+// leastLife returns what remains of the life of the oldest worker, beyond the time that it takes to stop.
+func (d *Dealer) leastLife() time.Duration {
+	least := never
+	for _, w := range d.workers {
+		if w.isLive() && w.Left > 0 && d.Life > 0 {
+			least = min(least, w.Left-min(d.Life/10, longWait))
+		}
+	}
+	return least
+}
+
+// isTimeUp is false until some rows count. A round that outlasts its workers without that is planned smaller.
+func (d *Dealer) isTimeUp() bool {
+	return d.rows.counted > 0 && (d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/4))
+}
+
+// isOver reports whether the round has nothing left that is worth waiting for.
+func (d *Dealer) isOver() bool {
+	hasCounted := d.rows.counted > 0 || d.rows.at < 0 && d.buckets.anyDone()
+	if hasCounted && d.leastLife() <= 0 || d.MaxRows > 0 && d.rows.written > d.MaxRows {
+		return true
+	}
+	if d.ending == never {
+		return false
+	}
+	var live int
+	var awaited []*worker
+	for _, w := range d.workers {
+		if w.isLive() {
+			live++
+		}
+		if d.awaits(w) {
+			awaited = append(awaited, w)
+		}
+	}
+	dispensable := d.progress.Shape.Dispensable && d.rows.areCovered() && !d.refused
+	if d.rested == never && (3*len(awaited) <= live || dispensable) {
+		d.rested = d.now
+	}
+	if !d.refused && !d.buckets.areOver() {
+		return false
+	} else if dispensable && d.buckets.haveLostFlags() {
+		return true
+	}
+	overdue := 0
+	for _, w := range awaited {
+		patience := max(longWait, d.rested-d.ending, d.ending/4)
+		if w.isBehind() && d.rows.at >= 0 {
+			patience = lastWords
+		}
+		if d.now-d.rested >= patience && !d.isPatient() {
+			overdue++
+		}
+	}
+	return overdue == len(awaited) || dispensable && overdue > 0
+}
+
+// awaits reports whether a worker may yet seal something that counts, or has a result to give, once the round is ending.
+func (d *Dealer) awaits(w *worker) bool {
+	switch {
+	case w.Missing || w.Finished:
+		return false
+	case len(w.tasks) > 0 && w.Worker != 0:
+		return true
+	}
+	return !w.rested && (d.refused || !d.rows.areCovered() || !d.buckets.isSettled(w.rank))
+}

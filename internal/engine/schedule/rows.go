@@ -1,0 +1,429 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
+)
+
+// A rowDealer deals the morsels of a Scanning. Its times are in seconds from now, and its amounts of work are weights:
+// the rows that a morsel has, or those that it gives if they are known to be more.
+type rowDealer struct {
+	*Dealer
+	at     int // the place of the Scanning, or -1
+	shares []*share
+	// open counts the shares that have slices to do. counted and written are the positions and the rows of the cover.
+	open                   int
+	rows, counted, written int64
+	// seals counts those of workers' own morsels, and sealedWeight and sealedTime are their sums.
+	seals, sealedWeight, sealedTime float64
+}
+
+// A share is a range of positions, cut wherever any task has begun or ended.
+type share struct {
+	slices           []*slice
+	stay             int
+	seals            []*Seal
+	counted, written int64
+	// dealt says that a worker other than its own may have some.
+	isOpen, dealt bool
+}
+
+type slice struct {
+	split.Span
+	share  int
+	weight float64
+	// done says that the cover has it, and heavy that it is of a morsel that was weighed.
+	done, heavy bool
+	// losses counts the workers that have ended while they had it.
+	losses int
+	// As of the last estimate, it will be sealed at eta, and these workers have it.
+	eta     float64
+	holders []*worker
+}
+
+// A task is one of a worker's own morsels, or a deal.
+type task struct {
+	split.Span
+	share int
+	// number is its place in the share, unless it is dealt.
+	number int
+	deal   plan.Deal
+}
+
+func (t *task) isDealt() bool { return t.deal.ID != 0 }
+
+// A queue is the tasks that a worker has yet to seal, its own first, and how quick it has been.
+type queue struct {
+	tasks []*task
+	// keep and quits are as in a plan.Order.
+	keep  int
+	quits bool
+	// It has sealed so much weight in so many busy seconds, and has been at its first task since some time into the round.
+	sealed, busy float64
+	since        time.Duration
+	// These are estimates: its seconds for each weight, when it will be through, and how many more tasks it should be given.
+	pace, free float64
+	room       int
+}
+
+func newRowDealer(d *Dealer) *rowDealer {
+	round := &d.progress.Planned
+	r := &rowDealer{Dealer: d, at: round.find(plan.Scanning), rows: rowsOf(round.Scanned)}
+	for range round.Slices[skew.Probe] {
+		r.shares = append(r.shares, new(share))
+	}
+	for _, m := range round.Scanned {
+		s := r.shares[m.Maker]
+		s.slices, s.stay = append(s.slices, &slice{Span: m.Span, share: m.Maker, weight: float64(m.Rows())}), m.Stay
+		if m.Maker < len(d.workers) {
+			w := d.workers[m.Maker]
+			w.tasks, w.keep = append(w.tasks, &task{Span: m.Span, share: m.Maker, number: w.keep}), w.keep+1
+		}
+	}
+	for number := range r.shares {
+		r.recount(number)
+	}
+	return r
+}
+
+func (r *rowDealer) areOver() bool    { return r.open == 0 }
+func (r *rowDealer) areCovered() bool { return r.counted == r.rows }
+
+// sealTime returns how long a worker goes from one seal to the next.
+func (r *rowDealer) sealTime() time.Duration {
+	return time.Duration(r.sealedTime / max(r.seals, 1) * float64(time.Second))
+}
+
+// cut makes a position the edge of a slice, and returns the place of the one that begins there.
+func (s *share) cut(at int64) int {
+	i := sort.Search(len(s.slices), func(i int) bool { return s.slices[i].To > at })
+	if i == len(s.slices) || s.slices[i].From >= at {
+		return i
+	}
+	head, tail := s.slices[i], new(*s.slices[i])
+	tail.From, tail.holders = at, slices.Clone(head.holders)
+	tail.weight *= float64(tail.Rows()) / float64(head.Rows())
+	head.To, head.weight = at, head.weight-tail.weight
+	s.slices = slices.Insert(s.slices, i+1, tail)
+	return i + 1
+}
+
+// of returns the slices of a span. They are valid until the next cut.
+func (s *share) of(span split.Span) []*slice {
+	from, to := s.cut(span.From), s.cut(span.To)
+	return s.slices[from:to]
+}
+
+func (r *rowDealer) slicesOf(t *task) []*slice { return r.shares[t.share].of(t.Span) }
+
+func (r *rowDealer) weightOf(t *task) (weight float64) {
+	for _, s := range r.slicesOf(t) {
+		weight += s.weight
+	}
+	return weight
+}
+
+func (r *rowDealer) isToDo(s *slice) bool { return !s.done && (s.losses < mostLosses || r.isPatient()) }
+
+// recount brings a share's part of the sums up to date.
+func (r *rowDealer) recount(number int) {
+	s := r.shares[number]
+	chosen, covered := cover(s.seals, nil)
+	r.counted, r.written = r.counted-s.counted, r.written-s.written
+	s.counted, s.written = int64(covered.Len()), 0
+	for _, seal := range chosen {
+		s.written += seal.Written
+	}
+	r.counted, r.written = r.counted+s.counted, r.written+s.written
+	if s.isOpen {
+		r.open--
+	}
+	for _, part := range s.slices {
+		part.done = covered.Has(int(part.From))
+	}
+	if s.isOpen = slices.ContainsFunc(s.slices, r.isToDo); s.isOpen {
+		r.open++
+	}
+}
+
+func (r *rowDealer) sealed(w *worker, seal *Seal) {
+	s := r.shares[seal.Share]
+	for _, span := range seal.Units.Spans() {
+		s.of(span)
+	}
+	s.seals = append(s.seals, seal)
+	r.recount(seal.Share)
+
+	weight, own := 0.0, false
+	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool {
+		has := t.share == seal.Share && seal.Units.Covers(plan.RangesOf(t.Span))
+		if has {
+			weight, own = weight+r.weightOf(t), !t.isDealt()
+		}
+		return has
+	})
+	if took := (r.now - w.since).Seconds(); weight > 0 {
+		if w.sealed, w.busy, w.since = w.sealed+weight, w.busy+took, r.now; own {
+			r.seals, r.sealedWeight, r.sealedTime = r.seals+1, r.sealedWeight+weight, r.sealedTime+took
+		}
+	}
+	if s.dealt = s.dealt || !own; !s.dealt {
+		return
+	}
+	for _, other := range r.workers {
+		r.drop(other, func(t *task) bool {
+			return t.share == seal.Share && !slices.ContainsFunc(r.slicesOf(t), func(s *slice) bool { return !s.done })
+		})
+	}
+	if seal.Share < len(r.workers) && seal.Rank != seal.Share {
+		owner := r.workers[seal.Share]
+		if owner.overtaken = true; !s.isOpen && !owner.quits {
+			owner.quits, owner.stale = true, true
+		}
+	}
+}
+
+// drop takes some tasks from a worker.
+func (r *rowDealer) drop(w *worker, lets func(*task) bool) {
+	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool {
+		drops := lets(t)
+		w.stale = w.stale || drops && t.isDealt()
+		return drops
+	})
+}
+
+// inherit returns the queue of a worker's successor. That begins the share anew, unless some of it is sealed.
+func (r *rowDealer) inherit(last *worker) queue {
+	for _, t := range last.tasks {
+		for _, s := range r.slicesOf(t) {
+			s.losses++
+		}
+		r.recount(t.share)
+	}
+	own := slices.DeleteFunc(last.tasks, (*task).isDealt)
+	if len(own) == 0 || len(r.shares[last.rank].seals) > 0 || last.successor {
+		return queue{quits: true}
+	}
+	return queue{tasks: own, keep: last.keep}
+}
+
+// weigh takes what a morsel is known to give.
+func (r *rowDealer) weigh(seal *Seal) {
+	for _, w := range seal.Weights {
+		for _, s := range r.shares[seal.Share].of(w.Span) {
+			s.heavy, s.weight = true, float64(max(w.Rows, w.Span.Rows()))*float64(s.Rows())/float64(w.Span.Rows())
+		}
+	}
+}
+
+// An outlook is what estimate has found.
+type outlook struct {
+	// pace is that of a typical worker, or zero if none is known. horizon is when all would be done if it were spread evenly.
+	pace, horizon float64
+	// late are the slices that are worth a thought, the last to be sealed first. takers are the workers that could take one.
+	late   []*slice
+	takers []*worker
+	// anyQuick says that some live worker is not too slow.
+	anyQuick bool
+}
+
+// A worker that takes slowest times as long as is typical gets only work that does not hold the round up.
+const slowest = 3
+
+// step returns the weight that a worker's next seal will have.
+func (r *rowDealer) step(w *worker) (weight float64) {
+	for _, t := range w.tasks {
+		more := r.weightOf(t)
+		if weight > 0 && (t.isDealt() || weight+more/2 > r.sealedWeight/max(r.seals, 1)) {
+			break
+		}
+		if weight += more; t.isDealt() {
+			break
+		}
+	}
+	return weight
+}
+
+// typicalPace returns the pace at which the live workers have sealed, or else all earlier ones.
+func (r *rowDealer) typicalPace() float64 {
+	var workers, speed float64
+	for _, w := range r.workers {
+		if w.isLive() && w.sealed > 0 {
+			workers, speed = workers+1, speed+w.sealed/max(w.busy, 1e-3)
+		}
+	}
+	if workers == 0 {
+		return r.sealedTime / max(r.sealedWeight, 1)
+	}
+	return workers / speed
+}
+
+// foresee works out when a worker will seal each of its tasks, and returns how many seals that takes at least.
+// A seal that is overdue is expected to be as late again.
+func (r *rowDealer) foresee(w *worker, typical float64) (seals int) {
+	if w.pace, w.free = typical, 0; w.sealed > 0 {
+		w.pace = w.busy / w.sealed
+	}
+	if len(w.tasks) == 0 {
+		return 0
+	}
+	step, spent := r.step(w), (r.now - w.since).Seconds()
+	due := step * w.pace
+	if w.tasks[0].isDealt() {
+		due += dealLatency.Seconds()
+	}
+	w.pace, seals = max(w.pace, (w.busy+spent)/(w.sealed+step)), 1
+	weight := 0.0
+	for _, t := range w.tasks {
+		if weight += r.weightOf(t); weight > step*(1+1e-9) {
+			seals++
+		}
+		switch w.free = math.Abs(spent-due) + max(weight-step, 0)*w.pace; {
+		case w.Missing:
+			w.free = math.Inf(1)
+		case typical == 0:
+			w.free = 0
+		}
+		for _, s := range r.slicesOf(t) {
+			s.eta, s.holders = min(s.eta, w.free), append(s.holders, w)
+		}
+	}
+	return seals
+}
+
+func (r *rowDealer) estimate() (o outlook) {
+	for _, s := range r.shares {
+		for _, part := range s.slices {
+			part.eta, part.holders = math.Inf(1), part.holders[:0]
+		}
+	}
+	o.pace = r.typicalPace()
+	live, seals := 0, make([]int, len(r.workers))
+	for rank, w := range r.workers {
+		if seals[rank] = r.foresee(w, o.pace); w.isLive() {
+			live, o.anyQuick = live+1, o.anyQuick || w.pace <= slowest*o.pace
+		}
+	}
+	orphans := 0
+	for _, s := range r.shares {
+		for _, part := range s.slices {
+			if !r.isToDo(part) {
+				continue
+			}
+			if o.horizon += part.weight * o.pace / float64(max(live, 1)); part.eta > (dealLatency + leastGain).Seconds() {
+				o.late = append(o.late, part)
+			}
+			if math.IsInf(part.eta, 1) {
+				orphans++
+			}
+		}
+	}
+	// With one task more a worker reads while it uploads. With two it is busy throughout, but the last of them end unevenly.
+	depth := 2
+	switch {
+	case o.pace == 0:
+		depth = 1
+	case orphans > 2*live:
+		depth = 3
+	}
+	for rank, w := range r.workers {
+		if w.room = depth - seals[rank]; w.isLive() && w.room > 0 {
+			o.takers = append(o.takers, w)
+		}
+	}
+	return o
+}
+
+// deal gives out the slices that would be sealed last, as long as a taker would clearly be sooner.
+func (r *rowDealer) deal() {
+	const mostMisses = 64 // keeps a call short when thousands of slices are a little late
+	o := r.estimate()
+	if len(o.takers) == 0 {
+		return
+	}
+	soonest := slices.MinFunc(o.takers, func(a, b *worker) int { return cmp.Compare(a.free, b.free) }).free
+	o.late = slices.DeleteFunc(o.late, func(s *slice) bool { return !isSooner(soonest+dealLatency.Seconds(), s.eta) })
+	slices.SortFunc(o.late, func(a, b *slice) int { return cmp.Or(cmp.Compare(b.eta, a.eta), cmp.Compare(b.From, a.From)) })
+	misses, each := 0, len(o.takers)/max(len(o.late), 1)
+	for _, s := range o.late {
+		// A part is worth the requests for a file only if it takes about as long as they do.
+		parts := max(min(each, Helpers, int(2*s.weight*o.pace/dealLatency.Seconds())), 1)
+		if r.takerOf(&o, s, s.weight/float64(parts)) == nil {
+			if misses++; misses == mostMisses {
+				return
+			}
+			continue
+		}
+		holders := slices.Clone(s.holders)
+		for _, span := range r.Divide(s.Span, parts) {
+			if span.Rows() == 0 {
+				continue
+			}
+			part := r.shares[s.share].of(span)[0]
+			if w := r.takerOf(&o, part, part.weight); w != nil {
+				r.give(w, part)
+			}
+		}
+		for _, w := range holders {
+			r.relieve(w, &o)
+		}
+	}
+}
+
+// isSooner reports whether a copy that ends at some time is worth making.
+func isSooner(ends, eta float64) bool { return 1.25*ends+leastGain.Seconds() < eta }
+
+// takerOf returns the worker that would be first to seal so much of a slice, if that is worth it.
+func (r *rowDealer) takerOf(o *outlook, s *slice, weight float64) (best *worker) {
+	soonest, latency := math.Inf(1), dealLatency.Seconds()
+	for _, w := range o.takers {
+		ends := w.free + latency + weight*w.pace
+		tooSlow := o.anyQuick && w.pace > slowest*o.pace && ends > o.horizon+slowest*latency
+		if w.room > 0 && ends < soonest && !tooSlow && isSooner(ends, s.eta) && !slices.Contains(s.holders, w) {
+			best, soonest = w, ends
+		}
+	}
+	return best
+}
+
+func (r *rowDealer) give(w *worker, s *slice) {
+	if len(w.tasks) == 0 {
+		w.since = r.now
+	}
+	morsel := plan.Morsel{Span: s.Span, Pieces: r.Pieces(s.Span), Stay: r.shares[s.share].stay}
+	w.tasks = append(w.tasks, &task{Span: s.Span, share: s.share, deal: plan.Deal{ID: r.newID(), Share: s.share, Morsel: morsel}})
+	w.free, w.room, w.stale = w.free+dealLatency.Seconds()+s.weight*w.pace, w.room-1, true
+	s.holders, r.shares[s.share].dealt = append(s.holders, w), true
+}
+
+// relieve takes from the end of a worker's queue what others have too. It races for its first task, which it has begun.
+// But a heavy morsel would keep it from helping with that very morsel, so it then gives up its own rows.
+func (r *rowDealer) relieve(w *worker, o *outlook) {
+	isShared := func(s *slice) bool { return s.done || len(s.holders) > 1 }
+	holdsUp := func(t *task) bool {
+		return !t.isDealt() && slices.ContainsFunc(r.slicesOf(t), func(s *slice) bool { return s.heavy && isShared(s) && s.eta > 1.5*o.horizon+leastGain.Seconds() })
+	}
+	if !w.Missing && slices.ContainsFunc(w.tasks, holdsUp) {
+		r.drop(w, func(t *task) bool { return !t.isDealt() })
+		w.quits, w.stale, w.since = true, true, r.now
+	}
+	for last := len(w.tasks) - 1; last > 0; last-- {
+		t := w.tasks[last]
+		if slices.ContainsFunc(r.slicesOf(t), func(s *slice) bool { return !isShared(s) }) {
+			return
+		}
+		for _, s := range r.slicesOf(t) {
+			s.holders = slices.DeleteFunc(s.holders, func(holder *worker) bool { return holder == w })
+		}
+		if w.tasks, w.stale = w.tasks[:last], true; !t.isDealt() {
+			w.keep = t.number
+		}
+	}
+}
