@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -50,7 +51,7 @@ func (s *Server) getOwn() error {
 			if err := h.ready.end(s.prepare(h)); err != nil || !s.Used {
 				return err
 			}
-			return s.loadFlags(h)
+			return s.loadFlags(s.ctx, h, s.Share)
 		})
 	}
 	if err = running.Wait(); lacking && loads {
@@ -73,8 +74,8 @@ func (s *Server) fillOwn() (err error) {
 	if s.Filling == nil {
 		return nil
 	}
-	if s.About != nil && s.Saves && len(s.given(s.Filling.Buckets)) > 0 {
-		if _, s.posted, err = s.about(int(s.Round.Rank())); err != nil || s.posted.OK {
+	if s.Saves && len(s.given(s.Filling.Buckets)) > 0 {
+		if _, s.posted, err = s.about(int(s.Round.Rank())); err != nil || s.posted.Where != nil {
 			return err
 		}
 	}
@@ -93,12 +94,12 @@ func (s *Server) prepare(h *holding) error {
 	return h.group()
 }
 
-func (s *Server) loadFlags(h *holding) error {
-	for _, flags := range s.ofSet(s.Share.Flags) {
+func (s *Server) loadFlags(ctx context.Context, h *holding, share *plan.Share) error {
+	for _, flags := range s.ofSet(share.Flags) {
 		if h.within(flags) == nil || h.flagsFrom == string(flags.Where) || s.Round.Replaying() {
 			continue
 		}
-		saved, err := get(s.ctx, s.Round, flags.Where, h.within(flags))
+		saved, err := get(ctx, s.Round, flags.Where, h.within(flags))
 		if err == nil {
 			err = h.addFlags(saved)
 		}
@@ -134,82 +135,87 @@ func (s *Server) Lines() map[skew.KeyClass]int {
 	return all
 }
 
-// Save returns the rank's part of the round's Filling, once that is in the store if it must be.
-func (s *Server) Save(ctx context.Context) (done plan.Done, err error) {
-	if err := s.Filled(ctx); err != nil {
-		return done, err
+// holdings returns those of some ranges: all the rank's own, or one for which it stands in.
+func (s *Server) holdings(ranges []split.BucketSpan) (holdings []*holding, own bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range ranges {
+		holdings, own = append(holdings, cmp.Or(s.own[r], s.others[r])), s.own[r] != nil
 	}
-	if s.posted.OK {
-		return s.posted, nil
+	return holdings, own
+}
+
+// Built returns what the round's Filling has brought to some ranges, once they are Filled. It does not know if there are none,
+// or if they are a copy that was loaded from the store.
+func (s *Server) Built(ranges []split.BucketSpan) (done plan.Done, known bool) {
+	holdings, own := s.holdings(ranges)
+	if own && s.posted.Where != nil {
+		return s.posted, true
 	}
-	if s.Pool.own.exceeded() {
-		return done, ErrOverflow
+	for _, h := range holdings {
+		if h.unsaved == nil {
+			return plan.Done{}, false
+		}
+		done.Add(h.unsaved.done.Count)
+		done.Footprint += h.unsaved.done.Footprint
+	}
+	return done, len(holdings) > 0
+}
+
+// Save is Built, once the rows are in the store. It returns no Where if it has had no need to save them.
+func (s *Server) Save(ctx context.Context, ranges []split.BucketSpan) (plan.Done, error) {
+	holdings, own := s.holdings(ranges)
+	if own && s.Pool.own.exceeded() {
+		return plan.Done{}, ErrOverflow
+	}
+	done, known := s.Built(ranges)
+	if !known || !s.Saves || done.Where != nil {
+		return plan.Done{}, nil
 	}
 	var sections []section
-	holdings := s.given(s.Filling.Buckets)
 	for _, h := range holdings {
-		done.Add(h.unsaved.done.Count)
-		if done.Footprint += h.unsaved.done.Footprint; !s.Saves {
-			continue
-		}
 		// Every new worker loads the rows, so on a slow link they are compressed even if the shuffle is not.
 		cut, err := h.cut(s.Sizes.BatchBytes, max(s.Sizes.Matchers, 1), s.Sizes.Compress || plan.IsSlowLink(s.Round.LinkRate()))
 		if sections = append(sections, cut...); err != nil {
 			return plan.Done{}, err
 		}
 	}
-	if done.OK = true; sections == nil {
-		return done, nil
-	}
-	w, err := s.put(ctx, sections)
+	w, err := put(ctx, s.Round, sections)
 	if err != nil {
 		return plan.Done{}, err
 	}
-	done.Where = lockstep.Encode(w)
-	s.Round.Post(lockstep.Encode(done), w.Object)
+	if done.Where = lockstep.Encode(w); own {
+		s.Round.Post(lockstep.Encode(done), w.Object)
+	}
 	for _, h := range holdings {
 		h.unsaved.pieces, h.unsaved.sections = nil, nil
 	}
 	return done, nil
 }
 
-// SaveFlags saves the match flags of the rank's undecided buckets, which must be Complete. It returns nil if it has none.
-func (s *Server) SaveFlags(ctx context.Context, undecided plan.Ranges) ([]byte, error) {
+// SaveFlags saves the match flags of some ranges, which must be Complete.
+func (s *Server) SaveFlags(ctx context.Context, ranges []split.BucketSpan) ([]byte, error) {
 	var sections []section
-	for _, h := range s.given(undecided) {
+	holdings, _ := s.holdings(ranges)
+	for _, h := range holdings {
 		sections = append(sections, h.flags()...)
 	}
-	if sections == nil {
-		return nil, nil
-	}
-	w, err := s.put(ctx, sections)
+	w, err := put(ctx, s.Round, sections)
 	if err != nil {
 		return nil, err
 	}
 	encoded := lockstep.Encode(w)
-	for _, h := range s.given(undecided) {
+	for _, h := range holdings {
 		h.flagsFrom = string(encoded)
 	}
 	return encoded, nil
 }
 
-func (s *Server) put(ctx context.Context, sections []section) (where, error) {
-	for _, section := range sections {
-		s.uploading.Add(sizeOf(section.parts))
-	}
-	return put(ctx, s.Round, sections)
-}
-
-// Bytes returns how many it has begun to save.
-func (s *Server) Bytes() int64 { return s.uploading.Load() }
-
-// Received returns how many rows it has fetched.
-func (s *Server) Received() int64 { return s.received.Load() }
-
-// Own returns the tables of some of the rank's ranges, for use once they are Complete.
-func (s *Server) Own(ranges []split.BucketSpan) (tables []*Table) {
-	for _, buckets := range ranges {
-		tables = append(tables, s.own[buckets].Table)
+// Tables returns those of some ranges, for use once they are Complete.
+func (s *Server) Tables(ranges []split.BucketSpan) (tables []*Table) {
+	holdings, _ := s.holdings(ranges)
+	for _, h := range holdings {
+		tables = append(tables, h.Table)
 	}
 	return tables
 }

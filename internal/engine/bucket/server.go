@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lockstep"
@@ -30,7 +29,7 @@ type Config struct {
 	// Filling is the round's work of that kind, if it has any. Fetch brings its pieces for some ranges, and returns what their makers have counted for each.
 	Filling *plan.Work
 	Fetch   func(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error)
-	// About returns a rank's share, and its note. It is nil if ranks do not stand in for each other.
+	// About returns a rank's share, and its note.
 	About func(ctx context.Context, rank int) (*plan.Share, []byte, error)
 	// Used says that the round looks keys up, or decides. Saves says that a later round may need what it fills.
 	Used, Saves bool
@@ -49,9 +48,8 @@ type Server struct {
 	// filled ends when the round's Filling is in. complete ends when the own tables have all their rows and flags, as far as the round needs them.
 	filled, complete *task
 	// posted is the Filling, if an earlier worker of this rank has saved it.
-	posted              plan.Done
-	loading             time.Duration
-	received, uploading atomic.Int64 // rows and bytes
+	posted  plan.Done
+	loading time.Duration
 
 	// refetching has a token for each table of another rank's buckets that is being fetched from the makers.
 	refetching chan struct{}
@@ -193,7 +191,6 @@ func (s *Server) fetch(in *room, holdings ...*holding) error {
 			if in == &s.Pool.spare && in.exceeded() {
 				return ask.ErrDeclined // Only the owner goes on to weigh the rows.
 			}
-			defer func() { s.received.Add(int64(holdings[i].batch.Rows())) }()
 			return holdings[i].receive(morsel, piece, s.Saves, in)
 		})
 		for i, count := range counts {
@@ -209,7 +206,7 @@ func (s *Server) fetch(in *room, holdings ...*holding) error {
 // load adds to a table what a share says that earlier rounds have saved, and this round's Filling if that has been posted.
 func (s *Server) load(h *holding, share *plan.Share, posted plan.Done, in *room) error {
 	saved, validFrom := s.ofSet(share.Saved), s.Round.Number()
-	if posted.OK && s.fills(h.buckets) {
+	if posted.Where != nil && s.fills(h.buckets) {
 		saved, validFrom = append(saved, plan.Stored{Pass: s.Filling.Pass, Buckets: s.Filling.Buckets, Where: posted.Where}), validFrom+1
 	}
 	if !slices.ContainsFunc(saved, h.lacks) {
@@ -246,6 +243,22 @@ func (s *Server) Hold(ctx context.Context, buckets split.BucketSpan) (*Table, er
 		return nil, ask.ErrDeclined
 	}
 	return h.Table, h.ready.wait(ctx)
+}
+
+// StandIn returns once a copy of another rank's buckets is as Complete as their owner's would be, or ask.ErrDeclined for want of room.
+func (s *Server) StandIn(ctx context.Context, buckets split.BucketSpan) error {
+	h := s.standIn(buckets)
+	if h == nil {
+		return ask.ErrDeclined
+	}
+	if err := h.ready.wait(ctx); err != nil || !s.Used {
+		return err
+	}
+	share, _, err := s.About(ctx, s.Layout.Owner(int(buckets.From)))
+	if err != nil {
+		return err
+	}
+	return s.loadFlags(ctx, h, share)
 }
 
 // crowdWait is how long a second copy may be put off for there being so many ranks.
@@ -323,16 +336,16 @@ func (s *Server) awaitTurn() (waited bool) {
 func (s *Server) copy(h *holding) error {
 	owner := s.Layout.Owner(int(h.buckets.From))
 	share, posted, err := s.about(owner)
-	if err == nil && s.fills(h.buckets) && !posted.OK {
+	if err == nil && s.fills(h.buckets) && posted.Where == nil {
 		if s.awaitTurn() {
 			share, posted, err = s.about(owner)
 		}
-		if err == nil && !posted.OK {
+		if err == nil && posted.Where == nil {
 			err = s.fetch(&s.Pool.spare, h)
 		}
 		<-s.refetching
 	}
-	if err == nil {
+	if err == nil && s.Used {
 		err = s.load(h, share, posted, &s.Pool.spare)
 	}
 	switch {
@@ -340,6 +353,8 @@ func (s *Server) copy(h *holding) error {
 		return err
 	case h.overflowed():
 		return ask.ErrDeclined
+	case !s.Used:
+		return nil
 	}
 	return h.group()
 }

@@ -13,6 +13,8 @@ import (
 // A Morsel is a plan.Morsel on its way through a stage.
 type Morsel struct {
 	split.Span
+	// Stay is as in a plan.Morsel.
+	Stay int
 	// Memory is one memory.Reservation for the source and all operators, so that a morsel never waits for what it holds itself.
 	// It is released when the sink has taken the morsel or it is given up. Use it only within Open or Apply.
 	// Only there may one wait for memory, since earlier morsels then go on and free theirs.

@@ -68,12 +68,12 @@ type Weight struct {
 	Rows int64
 }
 
-// An Order is all that a worker is to do from now on. Until it has one, it does its share.
-type Order struct {
+// Orders are all that a worker is to do from now on. Until it has any, it does its share.
+type Orders struct {
 	// Keep is how many of the morsels of its own Scanning it may begin to write. With Quit, it discards those that are not yet sealed.
 	Keep int
 	Quit bool `json:",omitempty"`
-	// Deals come after its own work. It gives up any that a later order lacks.
+	// Deals come after its own work. It gives up any that later orders lack.
 	Deals []Deal `json:",omitempty"`
 	// WindUp says that it is to begin no further morsel, and to save its match flags without waiting for more keys.
 	WindUp bool `json:",omitempty"`

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/op/shuffle"
-	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
@@ -39,7 +37,7 @@ func (s *rankRound) addFills(ctx context.Context) {
 	}
 }
 
-// A filler is a Filling or a Reflagging at one rank. It makes morsels, and brings pieces by requests or through the store.
+// A filler is a Filling or a Reflagging at one rank. It makes morsels, and brings pieces.
 type filler struct {
 	*rankRound
 	at     int // among the round's Work
@@ -96,7 +94,7 @@ func (f *filler) describe(ctx context.Context) shuffle.Fill {
 		f.ahead = own
 	}
 	for _, m := range f.ahead {
-		f.source.Add(ctx, &f.fetcher, m)
+		f.source.Add(ctx, f.fetcher, m)
 	}
 	planned, cores := f.atOnce()
 	copies, round := planned > 1, ctx
@@ -198,11 +196,8 @@ func (a *askedKeys) keep(morsel split.Span, keys *key.Keys) {
 }
 
 // fetch calls each with the pieces for some ranges of buckets, at most one at a time for each range. The sum of
-// its counts is the rank's part of the fill's. Through the store every rank must call it, once.
+// its counts is the rank's part of the fill's.
 func (f *filler) fetch(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
-	if f.ThroughStore {
-		return f.exchange(ctx, ranges, each)
-	}
 	counts := make([]plan.Count, len(ranges))
 	running, ctx := errgroup.WithContext(ctx)
 	for i, buckets := range ranges {
@@ -215,45 +210,9 @@ func (f *filler) fetch(ctx context.Context, ranges []split.BucketSpan, each func
 	return counts, running.Wait()
 }
 
-func (f *filler) exchange(ctx context.Context, ranges []split.BucketSpan, each func(i int, morsel int64, piece []byte) error) ([]plan.Count, error) {
-	if _, err := f.operators(ctx); err != nil && !errors.Is(err, shuffle.ErrRefused) { // A refusal must come before the first piece.
-		return nil, err
-	}
-	servers, cutter := f.buckets.Layout.Servers, f.from.Set.NewCutter(f.from.Sizes.Piece)
-	owned := servers.Owned(f.rank)
-	byBucket, err := f.from.AllToAll(ctx, f.round, servers, func(first int, morsel int64, piece []byte) error {
-		if i := rangeOf(ranges, first); i >= 0 && ranges[i] == owned[rangeOf(owned, first)] {
-			return each(i, morsel, piece)
-		}
-		err := cutter.Add(piece) // Only some of its buckets want it.
-		cutter.Drain(false, func(bucket int, piece []byte) {
-			if i := rangeOf(ranges, first-first%place.Cut+bucket); i >= 0 && err == nil {
-				err = each(i, morsel, piece)
-			}
-		})
-		return err
-	})
-	counts := make([]plan.Count, len(ranges))
-	for i, buckets := range ranges {
-		for bucket := buckets.From; bucket < buckets.To; bucket++ {
-			counts[i].Add(made(byBucket[int(bucket)]))
-		}
-	}
-	return counts, err
-}
-
-// rangeOf returns which of some ranges in order has a bucket, or -1.
-func rangeOf(ranges []split.BucketSpan, bucket int) int {
-	i := sort.Search(len(ranges), func(i int) bool { return ranges[i].To > int64(bucket) })
-	if i == len(ranges) || ranges[i].From > int64(bucket) {
-		return -1
-	}
-	return i
-}
-
 func made(c shuffle.Count) plan.Count {
 	return plan.Count{
-		Read: c.Read, Sent: c.Sent, KeyBalance: c.KeyBalance, PieceBalance: c.PieceBalance,
+		Read: c.Read, Passed: c.Keyed + c.Null - c.Rejected, Sent: c.Sent, KeyBalance: c.KeyBalance, PieceBalance: c.PieceBalance,
 		Outcomes: plan.Outcomes{Unmatched: c.Unmatched, Rejected: c.Rejected},
 	}
 }

@@ -2,12 +2,9 @@ package run
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 
-	"lockstep/internal/data/hive"
-	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/spool"
 	"lockstep/internal/engine/op/write"
@@ -15,22 +12,22 @@ import (
 	"lockstep/internal/engine/split"
 )
 
-// files are a plan.Write or a plan.Spool. See write.Sink.
+// files are a plan.Write or a plan.Spool.
 type files interface {
 	op.Sink
-	Taken() int64
-	Bytes() int64
-	Flush()
-	Commit() (rows int64, _ error)
 	Discard()
 }
 
-// An output is the files of some work.
+// An output is the files of some work. They count as far as a seal goes.
 type output struct {
 	files
-	stage *planned
-	// expected is about how many rows of the source it will take.
-	expected float64
+	rankRound *rankRound
+	stage     *planned
+	// ctx is that of the files, which ends when they are no longer wanted.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isCopy says that it is of another rank's share, whose worker may make the same rows.
+	isCopy bool
 	// units counts those of the morsels that it has taken, and made the rows that they have given.
 	units int64
 	made  atomic.Int64
@@ -39,23 +36,94 @@ type output struct {
 	bulky    atomic.Bool
 }
 
+// newOutput begins that of the work at some place. It must be closed.
+func (s *rankRound) newOutput(ctx context.Context, at int, isCopy bool, ends func(*plan.Orders) bool) (_ *output, err error) {
+	st := s.stages[s.Work[at].Stage]
+	out := &output{rankRound: s, stage: st, isCopy: isCopy}
+	out.ctx, out.cancel = s.orders.until(ctx, ends)
+	schema, options := st.schemas[len(st.Operators)], write.Options{
+		Position: s.Position, Streams: s.matchers(), GroupBytes: s.Sizes.GroupBytes, Room: s.Sizes.DirectoriesRoom(s.round.Memory()), SlowLink: plan.IsSlowLink(s.round.LinkRate()),
+		Seals: s.Work[at].Action != plan.Finishing, Uncounted: isCopy,
+	}
+	if st.table != nil {
+		options.Progress = s.round.Advance
+	}
+	if has := s.round.Memory(); st.Sink.Spool != nil {
+		out.portable = plan.Budget{Estimated: plan.PartitionRoom(has)}.LargestRow(has, plan.MostMatchers(has), true) // in the fullest step
+		out.files, err = spool.New(out.ctx, s.round, st.Sink.Spool, s.Query.Seed, schema, options)
+	} else {
+		out.files, err = write.New(out.ctx, s.round, st.Sink.Write, schema, options)
+	}
+	if err != nil {
+		out.cancel()
+		return nil, err
+	}
+	return out, nil
+}
+
 func (o *output) Take(ctx context.Context, at split.PositionSpan, in op.Rows) error {
 	o.units += at.Rows()
 	return o.files.Take(ctx, at, observed{in, o.count})
 }
 
 func (o *output) count(b op.Batch) {
-	o.made.Add(int64(b.Rows() - len(b.Rejected)))
+	rows, most := int64(b.Rows()-len(b.Rejected)), o.rankRound.MaxRows
+	// A copy's rows count towards the job's limit only if they pass it by themselves.
+	if made := o.made.Add(rows); o.isCopy && most > 0 && made > most && made-rows <= most && o.stage.Sink.Write != nil {
+		o.rankRound.round.Produce(made)
+	}
 	if o.portable > 0 && b.Widest() > o.portable {
 		o.bulky.Store(true)
 	}
 }
 
-func (o *output) bytes() int64 {
-	if o == nil {
-		return 0
+// sealIfCheap is for the time between two morsels. An error comes again with the last seal.
+func (o *output) sealIfCheap(note plan.Seal) {
+	switch sink := o.files.(type) {
+	case *spool.Sink:
+		sink.Flush() // A wave's row groups end together, so a part that is not full would wait for all of the next.
+	case *write.Sink:
+		if note.Made, note.Written = o.made.Load(), sink.Rows(); sink.CanSeal() {
+			sink.Seal(encode(note))
+		}
 	}
-	return o.Bytes()
+}
+
+// end seals all rows. The channel is for await.
+func (o *output) end(note plan.Seal) <-chan error {
+	o.rankRound.mark(plan.MarkMatched)
+	note.Made = o.made.Load()
+	if sink, ok := o.files.(*write.Sink); ok {
+		note.Written = sink.Rows()
+		return sink.End(encode(note))
+	}
+	sink, sent := o.files.(*spool.Sink), make(chan error, 1)
+	var err error
+	if note.Written, err = sink.Commit(); err == nil {
+		note.Where, note.Bulky = sink.Where(), o.bulky.Load()
+		o.rankRound.say(note)
+	}
+	sent <- err
+	return sent
+}
+
+// await returns once the last seal is sent, or will not be. The caller must then close the output.
+func (o *output) await(sent <-chan error) (err error) {
+	select {
+	case err = <-sent:
+	case <-o.ctx.Done():
+		err = o.ctx.Err()
+	}
+	if err == nil {
+		o.rankRound.mark(plan.MarkWritten)
+	}
+	return err
+}
+
+// close gives up all that is not sealed.
+func (o *output) close() {
+	o.cancel()
+	o.Discard()
 }
 
 // observed rows are shown to a function as they are read.
@@ -75,46 +143,20 @@ func (r observed) Read(ctx context.Context, want op.Want, to ...op.Consumer) err
 	return r.Rows.Read(ctx, want, counters...)
 }
 
-// write does some work whose rows fill gives to an output. The rank's result has all of its files and counts, or none.
-func (s *ownWork) write(ctx context.Context, at int, expected float64, fill func(*output) (plan.Done, error)) (err error) {
-	out := &output{stage: s.stages[s.Work[at].Stage], expected: expected}
-	if out.files, err = s.begin(ctx, out.stage); err != nil {
-		return err
+// writeEmpty is a Finishing.
+func (s *rankRound) writeEmpty(ctx context.Context, at int) error {
+	if len(s.share.Morsels[at]) == 0 {
+		return nil
 	}
-	if has := s.round.Memory(); out.stage.Sink.Spool != nil {
-		out.portable = plan.Budget{Estimated: plan.PartitionRoom(has)}.LargestRow(has, plan.MostMatchers(has), true) // in the fullest step
-	}
-	s.output.Store(out)
-	done, err := fill(out)
-	if err == nil {
-		s.mark(plan.MarkMatched)
-		done.OK, done.Made = true, out.made.Load()
-		done.Written, err = out.Commit()
-	}
-	if errors.Is(err, hive.ErrScattered) {
-		s.result.Scattered, err = true, memory.ErrTooLarge
-	}
+	out, err := s.newOutput(ctx, at, false, func(*plan.Orders) bool { return false })
 	if err != nil {
-		out.Discard()
 		return err
 	}
-	if spooled, ok := out.files.(*spool.Sink); ok {
-		done.Where, s.result.Bulky = spooled.Where(), s.result.Bulky || out.bulky.Load()
+	defer out.close()
+	sink := out.files.(*write.Sink)
+	if err = sink.WriteEmpty(); err == nil {
+		_, err = sink.Commit()
 	}
-	s.mark(plan.MarkWritten)
-	s.result.Done[at] = done
-	return nil
-}
-
-func (s *rankRound) begin(ctx context.Context, st *planned) (files, error) {
-	schema, options := st.schemas[len(st.Operators)], write.Options{
-		Position: s.Position, Streams: s.matchers(), GroupBytes: s.Sizes.GroupBytes, Room: s.Sizes.DirectoriesRoom(s.round.Memory()),
-	}
-	if st.table != nil {
-		options.Progress = s.round.Advance
-	}
-	if st.Sink.Spool != nil {
-		return spool.New(ctx, s.round, st.Sink.Spool, s.Query.Seed, schema, options)
-	}
-	return write.New(ctx, s.round, st.Sink.Write, schema, options)
+	s.result.Finished = err == nil
+	return err
 }

@@ -1,4 +1,4 @@
-// Package run does one rank's share of a round, in a worker. It decides nothing but whether to leave its work to a later round.
+// Package run does one rank's share of a round, in a worker. It decides nothing: it seals what it has done, and follows the dealer's orders.
 //
 //	round.go      reads the plan, and sets up what serves other ranks
 //	query.go      a plan's tables, sets and sizes, as the operators need them
@@ -6,13 +6,14 @@
 //	sets.go       the sets that a rank holds, in one pool of memory
 //	fill.go       makes and fetches the rows of a set
 //	ahead.go      makes several of their morsels at once
-//	work.go       the order of a rank's own work, and leaving it
-//	settle.go     what becomes of its match flags
-//	scanning.go   a table's rows, through a chain of lookups
-//	actions.go    the other kinds of that work
-//	output.go     where their rows go
-//	stage.go      drives morsels through a stage
-//	late.go       says when others would do the work sooner
+//	work.go       the rank's own work and what it is dealt, side by side
+//	orders.go     what the dealer wants of it
+//	batch.go      morsels of a table, on their way to seals
+//	scanning.go   their chain of lookups
+//	stage.go      drives them through a stage
+//	holder.go     the work for some buckets, and what becomes of their match flags
+//	actions.go    each kind of that work
+//	output.go     where the rows of either go
 package run
 
 import (
@@ -58,10 +59,14 @@ type rankRound struct {
 	parsed schemas
 	asker  *ask.Asker
 	began  time.Time
-	// newcomer says that it has come so late that others will do its rows.
+	// newcomer says that it has come so late that others should stand in while it gets its buckets.
 	newcomer bool
 
-	fetcher scan.Fetcher
+	orders *orders
+	// sink is held while an output takes rows, since the plan has memory for one.
+	sink sync.Mutex
+
+	fetcher *scan.Fetcher   // until it is started
 	fills   map[int]*filler // by Work
 	// chain has the lookups of the Scanning that ask other ranks. lookup is the one in the step's own set, if there is one.
 	chain  lookup.Chain
@@ -78,13 +83,15 @@ type rankRound struct {
 	seeking atomic.Int64 // see plan.Result
 	mu      sync.Mutex
 	result  plan.Result
+	// denied is the set of the lookup at which it has left its rows.
+	denied plan.SetID
 }
 
 // Step is the engine's lockstep.Step.
 func Step(ctx context.Context, r *lockstep.Round) error { return stepWith(ctx, r, ask.New(r)) }
 
 func stepWith(ctx context.Context, r *lockstep.Round, asker *ask.Asker) (err error) {
-	s := &rankRound{worker: lockstep.Cached[worker](r), round: r, rank: int(r.Rank()), asker: asker, began: time.Now()}
+	s := &rankRound{worker: lockstep.Cached[worker](r), round: r, rank: int(r.Rank()), asker: asker, orders: newOrders(), began: time.Now()}
 	if err := s.open(); err != nil {
 		return lockstep.Fatal(fmt.Errorf("reading the round's plan: %w", err))
 	}
@@ -119,11 +126,13 @@ func (s *rankRound) open() (err error) {
 		s.epoch, s.tables, s.pieces, s.asked = s.Epoch, map[string]*scan.Table{}, shuffle.NewCache(s.round.Memory()), nil
 		s.forgetSets()
 	}
-	s.newcomer = s.LostLimit > 0 && s.round.Elapsed() > s.LostLimit || s.round.Replaying() && !s.ThroughStore
-	s.fetcher = scan.Fetcher{Room: s.Sizes.Prefetch, LinkRate: s.round.LinkRate(), LinkBurst: s.round.LinkBurst()}
+	s.newcomer, s.fetcher = s.LateStart > 0 && s.round.Elapsed() > s.LateStart || s.round.Replaying(), s.newFetcher()
 	s.asker.Planned, s.asker.Columns = s.Takes, s.round.GridColumns()
-	s.result.Done = make([]plan.Done, len(s.Work))
 	return s.openQuery()
+}
+
+func (s *rankRound) newFetcher() *scan.Fetcher {
+	return &scan.Fetcher{Room: s.Sizes.Prefetch, LinkRate: s.round.LinkRate(), LinkBurst: s.round.LinkBurst()}
 }
 
 // find returns the place of the round's first work of some kind, or -1.

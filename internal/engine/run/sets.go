@@ -57,18 +57,15 @@ func (s *rankRound) holdSets(ctx context.Context) {
 func (s *rankRound) serving(id plan.SetID) bucket.Config {
 	scanning := s.find(plan.Scanning) >= 0
 	c := bucket.Config{
-		ID: id, Set: s.sets[id], Layout: bucket.NewLayout(&s.Task, id, s.round.Ranks()), Round: s.round, Sizes: &s.Sizes, Share: &s.share, Pool: s.pool,
+		ID: id, Set: s.sets[id], Layout: bucket.NewLayout(&s.Task, id, s.round.Ranks()), Round: s.round, Sizes: &s.Sizes, Share: &s.share, Pool: s.pool, About: s.about,
 		Used:  scanning || id == flow.Own && slices.ContainsFunc(s.Work, func(w plan.Work) bool { return w.Action != plan.Filling }),
-		Saves: scanning || s.find(plan.Deciding) < 0, // Any rank may leave its rows, and others then ask for their partners.
+		Saves: scanning || s.find(plan.Deciding) < 0, // A rank may die, and others then load its buckets.
 	}
 	if len(s.Work) == 1 && s.Work[0].Action == plan.Deciding {
 		c.Idle = plan.Below(c.Layout.Buckets).Without(s.Work[0].Buckets)
 	}
 	if at := s.filling(id); at >= 0 {
 		c.Filling, c.Fetch = &s.Work[at], s.fills[at].fetch
-	}
-	if !s.ThroughStore {
-		c.About = s.about
 	}
 	return c
 }

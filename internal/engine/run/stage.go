@@ -3,7 +3,6 @@ package run
 import (
 	"context"
 	"iter"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,8 +17,6 @@ type Stage struct {
 	// Legs has at least one. Each is at another morsel, so that one lookup asks while the next reads its keys.
 	Legs []Leg
 	Sink op.Sink
-	// Between, if not nil, is called when the sink has taken a morsel and another is to come.
-	Between func()
 }
 
 // A Leg is some operators that one goroutine applies.
@@ -33,19 +30,18 @@ type Leg struct {
 // mostAhead bounds the morsels that wait for a leg or the sink, if they reserve too little for memory to do that.
 const mostAhead = 16
 
-// Run takes morsels until there are no more, so a rank that is late can stop giving them. morsels must not wait. While the sink takes
+// Run takes morsels until there are no more. morsels must not wait. While the sink takes
 // one, the next are opened and looked up, which keeps the link busy both ways. After an error,
 // what the sink has taken must be discarded. Either way, all of the morsels' memory has been released.
 func (s *Stage) Run(ctx context.Context, morsels iter.Seq[plan.Morsel]) error {
 	var begun []*flight
-	var waiting atomic.Int64 // morsels that the sink has yet to take
 	running, ctx := errgroup.WithContext(ctx)
 	flights := func(yield func(*flight) bool) {
 		for m := range morsels {
 			f := &flight{morsel: m}
 			f.ctx, f.cancel = context.WithCancel(ctx)
 			begun = append(begun, f)
-			if waiting.Add(1); !yield(f) {
+			if !yield(f) {
 				return
 			}
 		}
@@ -79,9 +75,6 @@ func (s *Stage) Run(ctx context.Context, morsels iter.Seq[plan.Morsel]) error {
 			if err := s.finish(ctx, f); err != nil {
 				return err
 			}
-			if waiting.Add(-1) > 0 && s.Between != nil {
-				s.Between()
-			}
 		}
 		return nil
 	})
@@ -104,7 +97,7 @@ type flight struct {
 // fly takes a morsel through a leg. The first opens it.
 func (s *Stage) fly(f *flight, leg Leg) error {
 	f.held = append(f.held, leg.Memory.Reserve())
-	m, err := op.Morsel{Span: f.morsel.Span, Memory: f.held[len(f.held)-1]}, f.ctx.Err()
+	m, err := op.Morsel{Span: f.morsel.Span, Stay: f.morsel.Stay, Memory: f.held[len(f.held)-1]}, f.ctx.Err()
 	if err == nil && len(f.held) == 1 {
 		f.rows, err = s.Source.Open(f.ctx, m)
 	}

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -113,7 +114,7 @@ func (b *bucketDealer) isSettled(rank int) bool {
 
 // haveLostFlags reports whether some buckets have lost the worker that heard the Scanning's keys.
 func (b *bucketDealer) haveLostFlags() bool {
-	return b.rows.at >= 0 && slices.ContainsFunc(b.workers, func(w *worker) bool {
+	return slices.ContainsFunc(b.workers, func(w *worker) bool {
 		return len(b.lots[w.rank].unsettled) > 0 && (w.successor || w.Missing && w.Worker == 0)
 	})
 }
@@ -129,7 +130,8 @@ func (b *bucketDealer) areOver() bool {
 			return false
 		}
 		for _, part := range l.parts {
-			if l.lacking.Meets(plan.RangesOf(part.Buckets)) && (b.isUnderWay(part) || b.heirOf(part) != nil) {
+			awaitsWorker := len(part.tried) == 0 && !owner.rested
+			if l.lacking.Meets(plan.RangesOf(part.Buckets)) && (awaitsWorker || b.isUnderWay(part) || b.heirOf(part) != nil) {
 				return false
 			}
 		}
@@ -142,19 +144,22 @@ func (b *bucketDealer) isUnderWay(part *bucketDeal) bool {
 }
 
 // heirOf returns the next server of some buckets that could take them now, if there is one.
-func (b *bucketDealer) heirOf(part *bucketDeal) *worker {
+func (b *bucketDealer) heirOf(part *bucketDeal) (heir *worker) {
 	if len(part.tried) >= mostLosses {
 		return nil
 	}
 	for rank := range b.servers.Of(int(part.Buckets.From)) {
 		w := b.workers[rank]
 		// Beside a Scanning they are only filled, and whoever has answered for them has done most of that.
-		isFree := w.rested || b.rows.at >= 0 && !w.isBehind()
-		if rank != part.Share && w.isLive() && isFree && !b.progress.Away.Has(rank) && !slices.Contains(part.tried, rank) {
+		if rank == part.Share || !w.isLive() || !w.rested && b.rows.at < 0 || slices.Contains(part.tried, rank) {
+			continue
+		}
+		if b.rows.at < 0 || !w.isBehind() {
 			return w
 		}
+		heir = cmp.Or(heir, w)
 	}
-	return nil
+	return heir
 }
 
 // patience returns how long work is waited for once it could be done by others.

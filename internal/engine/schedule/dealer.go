@@ -142,7 +142,7 @@ func (d *Dealer) Sealed(now time.Duration, s Seal) error {
 }
 
 // Deal returns the orders that have changed, by rank.
-func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Order {
+func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Orders {
 	d.now = now
 	for rank, present := range ranks {
 		d.meet(rank, present.Worker).Presence = present
@@ -151,7 +151,7 @@ func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Order {
 	if !d.stops {
 		d.advance()
 	}
-	orders := map[int]plan.Order{}
+	orders := map[int]plan.Orders{}
 	for _, w := range d.workers {
 		if w.stale && w.Worker != 0 {
 			orders[w.rank], w.stale = d.orderOf(w), false
@@ -160,8 +160,8 @@ func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Order {
 	return orders
 }
 
-func (d *Dealer) orderOf(w *worker) plan.Order {
-	o := plan.Order{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Stop: d.stops, Successor: w.successor}
+func (d *Dealer) orderOf(w *worker) plan.Orders {
+	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Stop: d.stops, Successor: w.successor}
 	for _, t := range w.tasks {
 		if t.isDealt() {
 			o.Deals = append(o.Deals, t.deal)
@@ -183,8 +183,7 @@ func (d *Dealer) advance() {
 		}
 		d.buckets.deal()
 	}
-	// Once all rows are covered, flags that only the summary needs are of use only if they have every key.
-	windsUp := d.ending != never && d.rows.at >= 0 && !(d.progress.Shape.Dispensable && d.rows.areCovered())
+	windsUp := d.ending != never && d.rows.at >= 0 && !d.mayLoseFlags()
 	stops := d.isOver()
 	if stops || windsUp && !d.windsUp {
 		d.windsUp, d.stops = windsUp, stops
@@ -196,6 +195,11 @@ func (d *Dealer) advance() {
 
 // isPatient reports whether rounds have counted so little that no live worker may be stopped.
 func (d *Dealer) isPatient() bool { return d.progress.Stalled >= patientStalls }
+
+// mayLoseFlags reports whether a Scanning is covered, and only the summary needs its match flags. Those are then of use only if they have every key.
+func (d *Dealer) mayLoseFlags() bool {
+	return d.progress.Shape.Dispensable && d.rows.at >= 0 && d.rows.areCovered() && !d.refused && !d.isPatient()
+}
 
 // leastLife returns what remains of the life of the oldest worker, beyond the time that it takes to stop.
 func (d *Dealer) leastLife() time.Duration {
@@ -232,7 +236,7 @@ func (d *Dealer) isOver() bool {
 			awaited = append(awaited, w)
 		}
 	}
-	dispensable := d.progress.Shape.Dispensable && d.rows.areCovered() && !d.refused
+	dispensable := d.mayLoseFlags()
 	if d.rested == never && (3*len(awaited) <= live || dispensable) {
 		d.rested = d.now
 	}

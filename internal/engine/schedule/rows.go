@@ -62,7 +62,7 @@ func (t *task) isDealt() bool { return t.deal.ID != 0 }
 // A queue is the tasks that a worker has yet to seal, its own first, and how quick it has been.
 type queue struct {
 	tasks []*task
-	// keep and quits are as in a plan.Order.
+	// keep and quits are as in a plan.Orders.
 	keep  int
 	quits bool
 	// It has sealed so much weight in so many busy seconds, and has been at its first task since some time into the round.

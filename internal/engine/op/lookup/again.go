@@ -17,6 +17,7 @@ func (w *wave) recall(ctx context.Context) error {
 	if w.last, w.recalled = nil, index.NewBitset(w.distinct.Len()); last == nil {
 		return nil
 	}
+	w.before = last.morsel.Span
 	var known []int32
 	earlier, rows := last.distinct.Find(nil, &w.keys), 0
 	for number, was := range earlier {

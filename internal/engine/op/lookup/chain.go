@@ -51,25 +51,3 @@ func (c Chain) Serve(ctx context.Context, from int, data []byte) ([]byte, error)
 	}
 	return c[link].Serve(ctx, from, data)
 }
-
-// Exchanged reports whether the rank has all answers for its last morsel through the store. It is goroutine-safe.
-func (c Chain) Exchanged() bool { return len(c) == 0 || c[len(c)-1].exchanged.Load() }
-
-// Finish takes part in the collectives of the waves for which the rank has no rows, or has given them up. All ranks
-// take one wave through all lookups before they begin the next. It reports whether it has had no room for the requests of some wave.
-func (c Chain) Finish() (wasSwamped bool, _ error) {
-	if len(c) == 0 || !c[0].ThroughStore {
-		return false, nil
-	}
-	for wave := range c[0].Work.Makers {
-		for _, l := range c {
-			if l.waves == wave {
-				if err := l.exchange(l.ctx, nil); err != nil {
-					return false, err
-				}
-			}
-			wasSwamped = wasSwamped || l.swamped
-		}
-	}
-	return wasSwamped, nil
-}

@@ -13,14 +13,14 @@
 //	stream.go   asking for one range of buckets: its owner, and others if that is late
 //	message.go  requests and replies
 //	receipt.go  the proof that each key has got its own answer
-//	serve.go    answering, and following whose keys have been heard
-//	store.go    the same messages in two all-to-alls, for an exchange through the store
+//	serve.go    answering
+//	hearing.go  which morsels have set their match flags
+//	weigh.go    which rows of a morsel give most of its pairs
 package lookup
 
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,8 +40,7 @@ type Config struct {
 	Plan  *plan.Lookup
 	Work  *plan.Work
 	Sizes *plan.Sizes
-	// Morsels are the rank's own, in the order in which they are applied. Format reads their keys.
-	Morsels []plan.Morsel
+	// Format reads the keys of the rows.
 	Format  *key.Format
 	Matcher *pair.Matcher
 	Buckets *bucket.Server
@@ -50,13 +49,19 @@ type Config struct {
 	Answerers int
 	// Newcomer says that the rank has come late. Others can then get a bucket each sooner than it gets all of its own.
 	Newcomer bool
-	// ThroughStore says that ranks exchange by collectives.
-	ThroughStore bool
-	// Those come after the fill's, which Filled waits for. Held waits for all of the rank's sets, and may return bucket.ErrOverflow.
-	Filled, Held func(context.Context) error
-	Mark         func(plan.Mark)
-	// Keep, if not nil, is offered each morsel's distinct keys, which are not changed afterwards.
-	Keep func(split.Span, *key.Keys)
+	Mark     func(plan.Mark)
+}
+
+// A Wave is what a lookup has found of one morsel.
+type Wave struct {
+	// Matcher counts its rows, as late as their last reading. Found has the keys that have a partner.
+	Matcher *pair.Matcher
+	Found   plan.Sketch
+	// Keys are its distinct ones, which are not changed afterwards. Asked is as in a plan.Morsel, if match flags are needed.
+	Keys  *key.Keys
+	Asked uint64
+	// Weights is nil unless it gives many more rows than it has.
+	Weights []plan.Weight
 }
 
 // needsRows reports whether an answer has a key's partners, and does not just say that there are some.
@@ -78,21 +83,18 @@ type Lookup struct {
 	batch   *columnar.Batch   // for the answers of the wave that is asking
 	scratch op.Spares[[]byte] // for marshalling keys
 
-	// Found has the keys of the waves so far that have a partner. Asked is as in a plan.Done.
-	Found plan.Sketch
-	Asked []uint64
+	// alone and report are what Begin was given.
+	alone  bool
+	report func(split.Span, Wave)
 
 	answerers chan *answerer
 	hearing   *hearing
-	swamped   bool
-	exchanged atomic.Bool
 }
 
 // The errors of Apply that end only the rank's own work, besides memory.ErrTooLarge and bucket.ErrOverflow.
 var (
 	ErrRefused  = errors.New("a key has more partners than a rank has room for")
 	ErrUnserved = errors.New("a rank is missing, and others have no room for its buckets")
-	ErrSwamped  = errors.New("a rank has no room for the keys that it is asked for")
 )
 
 // An Error of Apply says in which set the rows were being looked up.
@@ -128,9 +130,18 @@ func New(ctx context.Context, c Config) *Lookup {
 			}
 		}
 	}
-	l.flags, l.hearing = len(undecided) > 0, newHearing(c.Work, layout.Given(c.Asker.Rank(), undecided))
+	l.flags, l.hearing = len(undecided) > 0, newHearing(c.Work.Rows, layout.Given(c.Asker.Rank(), undecided))
 	return l
 }
+
+// Begin comes before some morsels are applied. answered is called for each, before its rows can be read.
+// alone says that the other ranks are not at morsels of their own at the same time, so that there is nothing to merge with.
+func (l *Lookup) Begin(alone bool, answered func(split.Span, Wave)) {
+	l.alone, l.report = alone, answered
+}
+
+// End comes after them, and lets go of the last one's answers.
+func (l *Lookup) End() { l.last, l.report = nil, nil }
 
 // Apply reads a morsel's keys, and waits for their partners.
 func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows, err error) {
@@ -139,42 +150,40 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows,
 			l.last, err = nil, &Error{l.Plan.Set, err}
 		}
 	}()
-	w := &wave{Lookup: l, number: l.waves, morsel: m}
+	w := &wave{Lookup: l, morsel: m}
 	if err := w.readKeys(ctx, in); err != nil {
 		return nil, err
 	}
 	l.Mark(plan.MarkKeysRead)
-	if l.Keep != nil {
-		l.Keep(m.Span, new(w.keys))
-	}
 	w.expectAnswers()
 	if err := w.recall(ctx); err != nil {
 		return nil, err
 	}
-	if err := l.ask(ctx, w.route(l.Morsels[w.number].Stay)); err != nil {
+	if err := l.ask(ctx, w.route(m.Stay)); err != nil {
 		return nil, err
 	}
 	l.Mark(plan.MarkAnswered)
 	if err := w.group(); err != nil {
 		return nil, err
 	}
-	l.record(w)
-	if l.waves < len(l.Morsels) {
-		l.last = w
-	}
-	return l.Matcher.Answered(in, w.keyOf, w.found, w.answers), nil
+	record := w.record()
+	l.last = w
+	l.report(m.Span, record)
+	return record.Matcher.Answered(in, w.keyOf, w.found, w.answers), nil
 }
 
-// record notes the keys of a wave that is answered, against which the match flags are checked.
-func (l *Lookup) record(w *wave) {
+// record has the keys of a wave that is answered, against which the match flags are checked.
+func (w *wave) record() Wave {
+	r := Wave{Matcher: w.Matcher.Anew(), Keys: new(w.keys), Weights: w.weigh()}
 	for number, hash := range w.keys.Hashes {
 		if w.found.Has(int32(number)) {
-			l.Found.Add(hash)
+			r.Found.Add(hash)
 		}
 	}
-	if l.flags {
-		l.Asked = append(l.Asked, w.keys.Sum())
+	if w.flags {
+		r.Asked = w.keys.Sum()
 	}
+	return r
 }
 
 // The first wave comes while the last owners are still filling. Their second servers would each have to ask every
@@ -182,9 +191,6 @@ func (l *Lookup) record(w *wave) {
 const gracePerRank = 2 * time.Millisecond
 
 func (l *Lookup) ask(ctx context.Context, streams []*stream) error {
-	if l.ThroughStore {
-		return l.exchange(ctx, streams)
-	}
 	l.waves++
 	siblings := l.Asker.Group("answers", len(streams))
 	if l.waves == 1 && l.Buckets.Filling != nil {
@@ -215,7 +221,7 @@ func (l *Lookup) merges(streams []*stream) bool {
 	for _, s := range streams {
 		keys += len(s.numbers)
 	}
-	return l.Asker.Merges() && float64(keys)*(l.keyAnswerBytes()+keyBytes) <= float64(len(streams)*min(ask.SmallReply, l.page/2))
+	return !l.alone && l.Asker.Merges() && float64(keys)*(l.keyAnswerBytes()+keyBytes) <= float64(len(streams)*min(ask.SmallReply, l.page/2))
 }
 
 // askMerged asks for each stream's first page in bundles, and runs those that need more.

@@ -21,8 +21,10 @@ type request struct {
 type header struct {
 	Link     uint16 // the lookup's place in its Chain
 	From, To uint32 // buckets
-	// The asker's Wave has Total keys for the buckets. The request has those from Offset to End, and perhaps some earlier ones again.
-	Wave, Total, Offset, End uint32
+	// The keys are those of a Morsel, but for any that the one Before has too. Both are empty unless match flags are needed.
+	Morsel, Before split.Span
+	// Total of them are for the buckets. The request has those from Offset to End, and perhaps some earlier ones again.
+	Total, Offset, End uint32
 	// Sum is the folded sum of the hashes of all Total.
 	Sum uint32
 	// The first Asked keys want an answer, of about Limit bytes at most. The others only set their match flags.
@@ -58,7 +60,10 @@ func readFields[T uint16 | int32 | uint32 | status](in *mem.Cursor, fields ...*T
 
 func (q *request) marshal() ([]byte, error) {
 	head := append(make([]byte, 0, 64), ask.Lookup)
-	head = appendFields(head, uint32(q.Link), q.From, q.To, q.Wave, q.Total, q.Offset, q.End, q.Sum, q.Asked, q.Limit, uint32(mem.Bit(q.Insists)), uint32(len(q.skips)))
+	head = appendFields(head, uint32(q.Link), q.From, q.To, q.Total, q.Offset, q.End, q.Sum, q.Asked, q.Limit, uint32(mem.Bit(q.Insists)), uint32(len(q.skips)))
+	for _, s := range [...]split.Span{q.Morsel, q.Before} {
+		head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(s.From)), uint64(s.Rows()))
+	}
 	for _, s := range q.skips {
 		head = appendFields(head, uint32(s.Place), uint32(s.Rows))
 	}
@@ -71,7 +76,11 @@ func (q *request) unmarshal(data []byte) error {
 	in := &mem.Cursor{Rest: data}
 	var insists, skips uint32
 	readFields(in, &q.Link)
-	readFields(in, &q.From, &q.To, &q.Wave, &q.Total, &q.Offset, &q.End, &q.Sum, &q.Asked, &q.Limit, &insists, &skips)
+	readFields(in, &q.From, &q.To, &q.Total, &q.Offset, &q.End, &q.Sum, &q.Asked, &q.Limit, &insists, &skips)
+	for _, s := range [...]*split.Span{&q.Morsel, &q.Before} {
+		s.From = int64(in.Number())
+		s.To = s.From + int64(in.Number())
+	}
 	if int(skips) > len(data) {
 		return errMalformed
 	}
@@ -108,7 +117,6 @@ const (
 	declined          // another server would do better
 	overflowed        // the server's own buckets do not fit
 	refused           // a key has more rows than any asker has room for
-	swamped           // the server has no room for the requests of an all-to-all
 )
 
 func (r *reply) marshal() ([]byte, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
@@ -12,8 +11,6 @@ import (
 	"lockstep/internal/engine/bucket"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
-	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/split"
 )
 
 // Serve answers one request.
@@ -218,86 +215,4 @@ func (a *answerer) fit(rows []int32) (n, size int) {
 		size += a.table.Rows.RowSize(int(rows[n]))
 	}
 	return n, max(size, n*mean)
-}
-
-// hearing follows which of the round's keys have set their flags in the rank's undecided buckets.
-// A rank's replacement has the same keys in the same order, so their requests add up.
-type hearing struct {
-	mu    sync.Mutex
-	heard map[heardKeys]prefix
-	// lacking counts, by asker, the waves that some buckets have not heard in full, and all is closed when none are left.
-	lacking map[int]int
-	all     chan struct{}
-	ranges  map[split.BucketSpan]bool
-}
-
-type heardKeys struct {
-	asker        int
-	wave, bucket uint32
-}
-
-// A prefix is the keys that have come without a gap: how many, or everything, and the sum of their hashes.
-type prefix struct {
-	keys uint32
-	sum  uint64
-}
-
-const everything = 1<<32 - 1
-
-func newHearing(work *plan.Work, undecided []split.BucketSpan) *hearing {
-	h := &hearing{heard: map[heardKeys]prefix{}, lacking: map[int]int{}, all: make(chan struct{}), ranges: map[split.BucketSpan]bool{}}
-	for _, buckets := range undecided {
-		h.ranges[buckets] = true
-		for _, makers := range work.Makers {
-			for asker := range makers.All {
-				h.lacking[asker]++
-			}
-		}
-	}
-	if len(h.lacking) == 0 {
-		close(h.all)
-	}
-	return h
-}
-
-// note takes a request, and the hashes of its keys. It reports false if a wave is complete, but has other keys than the asker says.
-func (h *hearing) note(asker int, q *header, hashes []uint64) (sound bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	k := heardKeys{asker, q.Wave, q.From}
-	heard := h.heard[k]
-	if !h.ranges[q.buckets()] || heard.keys == everything || q.Offset > heard.keys {
-		return true
-	}
-	for ; heard.keys < q.End; heard.keys++ {
-		heard.sum += hashes[len(hashes)-int(q.End-heard.keys)]
-	}
-	if h.heard[k] = heard; q.End < q.Total {
-		return true
-	}
-	if folded(heard.sum) != q.Sum {
-		return false
-	}
-	h.heard[k] = prefix{keys: everything}
-	if h.lacking[asker]--; h.lacking[asker] == 0 {
-		if delete(h.lacking, asker); len(h.lacking) == 0 {
-			close(h.all)
-		}
-	}
-	return true
-}
-
-// Heard is closed once the rank's undecided buckets have the flags of all of the round's keys.
-func (l *Lookup) Heard() <-chan struct{} { return l.hearing.all }
-
-// Unheard returns the askers of whose keys they may lack some.
-func (l *Lookup) Unheard() (askers plan.Ranges) {
-	l.hearing.mu.Lock()
-	defer l.hearing.mu.Unlock()
-	for asker := range l.Asker.Ranks() {
-		if l.hearing.lacking[asker] > 0 {
-			askers.Add(asker)
-		}
-	}
-	return askers
 }

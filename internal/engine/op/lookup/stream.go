@@ -55,8 +55,14 @@ type answer struct {
 }
 
 func (s *stream) header(buckets split.BucketSpan, limit int) header {
-	return header{Link: uint16(s.link), From: uint32(buckets.From), To: uint32(buckets.To), Wave: uint32(s.number), Total: uint32(len(s.numbers)), Sum: folded(s.sum), Limit: uint32(limit)}
+	h := header{Link: uint16(s.link), From: uint32(buckets.From), To: uint32(buckets.To), Total: uint32(len(s.numbers)), Sum: folded(s.sum), Limit: uint32(limit)}
+	if s.Undecided {
+		h.Morsel, h.Before = s.morsel.Span, s.before
+	}
+	return h
 }
+
+const everything = 1<<32 - 1
 
 // question completes a request for some keys.
 func (s *stream) question(q request, numbers []int32) (question, error) {
@@ -262,8 +268,6 @@ func check(data []byte, rank int) (r reply, err error) {
 		return r, bucket.ErrOverflow
 	case refused:
 		return r, ErrRefused
-	case swamped:
-		return r, ErrSwamped
 	default:
 		return r, nil
 	}

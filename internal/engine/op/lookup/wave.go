@@ -15,17 +15,18 @@ import (
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/pair"
 	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/split"
 )
 
 // A wave is a morsel whose keys are looked up together.
 type wave struct {
 	*Lookup
-	number   int
 	morsel   op.Morsel
 	distinct *index.Set
 	keys     key.Keys     // those, by number
 	keyOf    []int32      // by row
 	recalled index.Bitset // flags the keys that need not be asked for
+	before   split.Span   // the morsel that had those
 
 	mu          sync.Mutex // for the rest, once keys are asked for
 	held        int64

@@ -28,7 +28,7 @@ type Matcher struct {
 	own        int // of its fields are the input's, and the rest the partner's
 	batchBytes int
 	condition  *condition // or nil
-	joiners    op.Spares[joiner]
+	joiners    *op.Spares[joiner]
 
 	mu    sync.Mutex
 	count Count
@@ -45,13 +45,18 @@ type Count struct {
 // New returns one for rows of the schema in. held is that of the fields that the set holds, or nil if there are none. The
 // schema out has the rows' fields, and then the partner's if there are pairs. Its batches have about batchBytes.
 func New(l *plan.Lookup, in, held, out *columnar.Schema, batchBytes int) (*Matcher, error) {
-	m := &Matcher{lookup: *l, schema: out, own: len(in.Fields), batchBytes: batchBytes}
+	m := &Matcher{lookup: *l, schema: out, own: len(in.Fields), batchBytes: batchBytes, joiners: new(op.Spares[joiner])}
 	if l.Condition == nil {
 		return m, nil
 	}
 	m.condition = newCondition(l.Condition, in, held)
 	_, err := expr.Compile(l.Condition, m.condition.both)
 	return m, err
+}
+
+// Anew returns one for the same lookup that has counted nothing, so that some rows can be counted by themselves.
+func (m *Matcher) Anew() *Matcher {
+	return &Matcher{lookup: m.lookup, schema: m.schema, own: m.own, batchBytes: m.batchBytes, condition: m.condition, joiners: m.joiners}
 }
 
 // Count leaves out the readings that are under way.

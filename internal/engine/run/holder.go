@@ -1,0 +1,219 @@
+package run
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockstep/internal/engine/ask"
+	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/split"
+)
+
+// A holder does all the round's work for some buckets of the step's own set: the rank's own, or a second copy that it was dealt.
+// They are filled, take their rows and keys, and are then decided or have their match flags saved.
+type holder struct {
+	*rankRound
+	// of is the share that they are in.
+	of     int
+	ranges []split.BucketSpan
+	// heard is which of the round's keys their flags have.
+	heard plan.Heard
+}
+
+func (s *rankRound) ownBuckets() *holder {
+	return &holder{rankRound: s, of: s.rank, ranges: s.buckets.Layout.Given(s.rank, plan.Below(s.buckets.Layout.Buckets))}
+}
+
+// takeBuckets does those that the rank is dealt, one deal after another.
+func (s *rankRound) takeBuckets(ctx context.Context) error {
+	return s.orders.eachDeals(ctx, false, func(deals []plan.Deal) error {
+		for _, deal := range deals {
+			ctx, end := s.orders.until(ctx, lacks(deal.ID))
+			err := (&holder{rankRound: s, of: deal.Share, ranges: []split.BucketSpan{deal.Buckets}}).standIn(ctx)
+			if end(); err != nil {
+				return err
+			}
+			s.say(plan.Seal{Says: plan.Dropped, Deal: deal.ID}) // in case any of it is not sealed
+		}
+		return nil
+	})
+}
+
+// among returns the holder's ranges that are among some buckets.
+func (h *holder) among(buckets plan.Ranges) (ranges []split.BucketSpan) {
+	for _, r := range h.ranges {
+		if buckets.Has(int(r.From)) {
+			ranges = append(ranges, r)
+		}
+	}
+	return ranges
+}
+
+// sealOf returns that of the work at some place, with nothing done.
+func (h *holder) sealOf(at int) plan.Seal {
+	return plan.Seal{Work: at, Share: h.of, Units: plan.RangesOf(h.among(h.Work[at].Buckets)...)}
+}
+
+// do is for the rank's own buckets.
+func (h *holder) do(ctx context.Context) error {
+	working, ctx := errgroup.WithContext(ctx)
+	held, fits := make(chan struct{}), false
+	working.Go(func() error {
+		defer close(held)
+		err := h.held(ctx)
+		if fits = err == nil; fits || errors.Is(err, bucket.ErrOverflow) {
+			h.result.Overflow, h.result.Loading = h.overflow(), h.loading()
+		}
+		if fits && h.buckets.Filling != nil {
+			h.mark(plan.MarkBuilt)
+		}
+		return h.unlessLeft(ctx, err)
+	})
+	// Nothing is sealed before all sets are known to fit, or the round might end without having found that they do not.
+	allFit := func() bool {
+		<-held
+		return fits
+	}
+	built := make(chan struct{})
+	working.Go(func() error {
+		defer close(built)
+		if allFit() {
+			h.sealBuilt()
+		}
+		return nil
+	})
+	working.Go(func() error {
+		if h.buckets.Filling == nil {
+			return nil
+		}
+		err := h.buckets.Filled(ctx)
+		if err == nil {
+			err = h.save(ctx, func() bool {
+				<-built
+				return fits
+			})
+		}
+		return h.unlessLeft(ctx, err)
+	})
+	working.Go(func() error {
+		err := h.takeRows(ctx)
+		if <-built; err == nil && fits {
+			err = h.settle(ctx)
+		}
+		return h.unlessLeft(ctx, err)
+	})
+	return working.Wait()
+}
+
+// standIn is do for another rank's. Beside a Scanning they are only filled, since just their owner hears its keys.
+func (h *holder) standIn(ctx context.Context) error {
+	err := h.buckets.StandIn(ctx, h.ranges[0])
+	if errors.Is(err, ask.ErrDeclined) || errors.Is(err, bucket.ErrOverflow) {
+		return nil
+	} else if err != nil {
+		return h.unlessLeft(ctx, err)
+	}
+	h.sealBuilt()
+	working, both := errgroup.WithContext(ctx)
+	working.Go(func() error { return h.save(both, func() bool { return true }) })
+	if h.find(plan.Scanning) < 0 {
+		working.Go(func() error {
+			if err := h.takeRows(both); err != nil {
+				return err
+			}
+			return h.settle(both)
+		})
+	}
+	return h.unlessLeft(ctx, working.Wait())
+}
+
+// sealBuilt seals the counts of the round's Filling, which are all that it takes if no later round needs the rows.
+func (h *holder) sealBuilt() {
+	if at := h.filling(h.buckets.ID); at >= 0 {
+		seal, known := h.sealOf(at), false
+		if seal.Done, known = h.buckets.Built(h.among(h.Work[at].Buckets)); known {
+			h.say(seal)
+		}
+	}
+}
+
+// save saves the rows of the round's Filling if a later round may need them, and seals them if it then may.
+func (h *holder) save(ctx context.Context, may func() bool) (err error) {
+	at := h.filling(h.buckets.ID)
+	if at < 0 {
+		return nil
+	}
+	seal := h.sealOf(at)
+	if seal.Done, err = h.buckets.Save(ctx, h.among(h.Work[at].Buckets)); len(seal.Where) > 0 && may() {
+		h.say(seal)
+	}
+	return err
+}
+
+// takeRows does the Loading and the Reflagging, side by side.
+func (h *holder) takeRows(ctx context.Context) error {
+	both, ctx := errgroup.WithContext(ctx)
+	if at := h.find(plan.Loading); at >= 0 {
+		both.Go(func() error { return h.load(ctx, at) })
+	}
+	if at := h.find(plan.Reflagging); at >= 0 {
+		both.Go(func() error { return h.tell(ctx, at) })
+	}
+	err := both.Wait()
+	h.heard.Loaded, h.heard.Told = err == nil, err == nil
+	return err
+}
+
+// undecided returns the buckets of the step's own set whose match flags are needed.
+func (s *rankRound) undecided() plan.Ranges {
+	if len(s.Undecided) == 0 {
+		return nil
+	}
+	return s.Undecided[flow.Own]
+}
+
+// settle decides the buckets if they have heard all keys that there will be, and otherwise saves their flags.
+func (h *holder) settle(ctx context.Context) (err error) {
+	at, undecided, heardAll := h.find(plan.Deciding), h.among(h.undecided()), true
+	if h.lookup != nil && len(undecided) > 0 {
+		waiting, end := h.orders.until(ctx, func(o *plan.Orders) bool { return o.WindUp })
+		defer end()
+		select {
+		case <-h.lookup.HeardAll():
+		case <-waiting.Done():
+		}
+		h.heard.Scanned, heardAll = h.lookup.Heard() // before the flags are read, which can only gain
+	}
+	switch {
+	case ctx.Err() != nil || !h.buckets.Used:
+		return ctx.Err()
+	case at >= 0 && heardAll:
+		return h.decide(ctx, at)
+	case len(undecided) == 0:
+		return nil
+	}
+	seal := plan.Seal{Says: plan.Flagged, Share: h.of, Units: plan.RangesOf(undecided...), Heard: h.heard}
+	if seal.Where, err = h.buckets.SaveFlags(ctx, undecided); err == nil {
+		h.say(seal)
+	}
+	return err
+}
+
+// write does some work whose rows fill gives to an output, and seals it with all of its files.
+func (h *holder) write(ctx context.Context, seal plan.Seal, fill func(*output, *plan.Done) error) error {
+	h.sink.Lock()
+	defer h.sink.Unlock()
+	out, err := h.newOutput(ctx, seal.Work, h.of != h.rank, func(*plan.Orders) bool { return false })
+	if err != nil {
+		return err
+	}
+	defer out.close()
+	if err := fill(out, &seal.Done); err != nil || len(seal.Units) == 0 {
+		return err
+	}
+	return out.await(out.end(seal))
+}
