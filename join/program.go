@@ -23,6 +23,7 @@ var Program = lockstep.Program{
 	Ahead:    front.Ahead,
 	Plan:     front.Plan,
 	Replan:   front.Replan,
+	Deal:     planner.Deal,
 	Forecast: front.Forecast,
 	Step:     run.Step,
 

@@ -7,6 +7,7 @@ import (
 
 	"lockstep"
 	front "lockstep/internal/engine/front/query"
+	"lockstep/internal/engine/planner"
 	"lockstep/internal/engine/run"
 	"lockstep/join"
 )
@@ -20,6 +21,7 @@ var Program = lockstep.Program{
 	Inputs:   front.Inputs,
 	Plan:     front.Plan,
 	Replan:   front.Replan,
+	Deal:     planner.Deal,
 	Forecast: front.Forecast,
 	Step:     run.Step,
 

@@ -32,7 +32,7 @@ func (f Front) begin(ctx context.Context, s *lockstep.Saved) (*job, *flow.Node, 
 		q.PartitionBy = fit.Directories(q.Into)
 	}
 	j := newJob(s)
-	j.front = f
+	j.front, j.Setting.Guarded = f, q.Guarded
 	j.Setting.Options, j.Setting.Seed, j.plan.Notes = q.Options, rand.Uint64(), inputNotes(q.Tables)
 	var sources []listing.Source
 	for number, t := range q.Tables {

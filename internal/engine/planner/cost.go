@@ -43,13 +43,17 @@ func (p *step) rest(phase phase) work {
 	return w
 }
 
-// mostRows returns the size of the largest span, in rows of the table's mean size.
-func (p *step) mostRows(side skew.Side, spans []split.Span) (rows float64) {
-	offsets := p.Sides[side].Offsets()
-	for _, s := range spans {
-		rows = max(rows, float64(p.Sides[side].Rows)/max(offsets.Bytes(offsets.All()), 1)*offsets.Bytes(s))
+// mostRows returns the size of the largest of the ranks' spans, and its part of those that belong to none, in rows of the table's mean size.
+func (p *step) mostRows(side skew.Side, spans []split.Span) float64 {
+	offsets, most, unowned := p.Sides[side].Offsets(), 0.0, 0.0
+	for rank, s := range spans {
+		if rank < p.Progress.Ranks {
+			most = max(most, offsets.Bytes(s))
+		} else {
+			unowned += offsets.Bytes(s) / float64(p.ranks())
+		}
 	}
-	return rows
+	return float64(p.Sides[side].Rows) / max(offsets.Bytes(offsets.All()), 1) * (most + unowned)
 }
 
 // Decoding a value, moving it to its place and encoding it again each take a core
@@ -321,7 +325,7 @@ func (p *step) rounds(w work) int {
 	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.job.MinRounds == 0 || p.tables[skew.Probe].Spooled || !w.phase.reads(skew.Probe) {
 		n = max(n, p.storedBytes(w)/roundInput)
-	} else if probe := &p.Progress.Tables[skew.Probe]; !probe.Leftover && probe.Open == nil {
+	} else if probe := &p.Progress.Tables[skew.Probe]; !p.Progress.Behind && probe.Open == nil {
 		n = max(n, float64(p.job.MinRounds-probe.Rounds))
 	}
 	if p.saved.ReplayBuffer > 0 {
@@ -366,29 +370,17 @@ func (p *step) remaking(side skew.Side, w *plan.Work) time.Duration {
 	return p.saved.Takes(lockstep.Phase{Read: int64(rows * t.table.Stored), CPU: duration(rows * t.Columns * secondsPerValue)}) - p.saved.Takes()
 }
 
-// leavingLimits returns a plan.Task's LostLimit and LeftoverCost. Through the store all ranks go in step, so a new worker must ask for its keys, however late it comes.
-func (p *step) leavingLimits(w work) (lost, leftover time.Duration) {
-	if !p.Progress.MayLeave() || p.ranks() == 1 {
-		return 0, 0
-	}
-	// The model is of a quiet machine, and no round that follows a fault is shorter than this.
-	const leastRound = 500 * time.Millisecond
+// lateStart returns a plan.Task's LateStart: about what it takes others to do a share between them. In a short round nobody is late.
+func (p *step) lateStart(w work) time.Duration {
+	const least = 500 * time.Millisecond // The model is of a quiet machine.
 	one := w.part(schedule.Helpers)
-	if open := p.Progress.Tables[skew.Probe].Open; open != nil { // A bucket cannot be shared.
-		one.rows[skew.Probe] = float64(open.Rows()) / float64(p.Progress.Set.Buckets)
-	}
-	if w.plan == PlanShuffle { // The late rank's morsels are made again, and only then can their rows be joined.
-		one.rows[skew.Probe] *= 2
-	}
 	if one.waves = 1; w.phase == joining {
 		one.phase = probing
 	}
-	leftover = max(p.takes(one), leastRound)
-	// In a short round, a new worker does its share sooner than another round could.
-	if p.viaStore() || p.takes(w)+duration(p.loadingPartition()) < 2*leftover {
-		return 0, leftover
+	if others := max(p.takes(one), least); p.ranks() > 1 && p.takes(w)+duration(p.loadingPartition()) >= 2*others {
+		return others
 	}
-	return leftover, leftover
+	return 0
 }
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

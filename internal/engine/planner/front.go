@@ -42,6 +42,8 @@ type Query struct {
 	// Columns says what the values of each of Root's fields mean. One that is nil adds nothing to the type.
 	Columns []*annotation.Column
 	Wider   *Wider // or nil
+	// Guarded says that the Front's Guard goes by which left rows of a Counted join have a partner.
+	Guarded bool
 }
 
 // Wider says that the Root is a Map which narrows some values. If Misfit is true of any row of its input, that input is written in its place.

@@ -23,6 +23,7 @@
 //	memory.go    how a worker's memory is divided
 //	ranks.go     how many ranks there are, and must be
 //	shares.go    a table's splits, their morsels, and the requests for those
+//	deal.go      directs a round while it runs
 //	passes.go    those that larger workers have left unfinished
 //	smaller.go   plans a round again that was too much for a worker
 //	results.go   takes in a round, also one in which something did not fit
@@ -90,7 +91,9 @@ type setting struct {
 	Footers   int64
 	Output    output
 	MemoryCap memoryCap
-	// Bulky is set once a plan.Result has been.
+	// Guarded is as in the Query.
+	Guarded bool
+	// Bulky is set once a plan.Done has been.
 	Bulky bool
 
 	saved *lockstep.Saved
@@ -130,22 +133,24 @@ func (j *job) takeResults(ctx context.Context) error {
 		v := j.Totals.Speeds[p.spec.Label]
 		j.Totals.Speeds[p.spec.Label] = speed{v.Took + slices.Max(s.Took).Seconds(), v.Modelled + p.Modelled, v.Slowdown}
 	}
-	taken, err := p.take(results)
+	seals, err := DecodeSeals(s.Seals)
+	var taken taken
+	if err == nil {
+		taken, err = p.take(results, seals)
+	}
 	if err != nil {
 		return lockstep.Fatal(fmt.Errorf("round %d of the join does not add up: %w", s.Round, err))
 	}
-	j.Totals.SecondCopies.addLeft(s.Round, taken.left)
+	j.Totals.SecondCopies.addMoved(s.Round, taken.Moved, results, s.Reports)
 	if taken.mismatch != nil {
 		j.Totals.Mismatches = append(j.Totals.Mismatches, fmt.Sprintf("round %d: %v", s.Round, taken.mismatch))
 	}
-	if taken.void {
-		j.plan.Discard = s.Files
-	}
+	j.plan.Keep = taken.Kept
 	if !taken.anew && taken.shortage == nil {
 		return nil
 	}
 	j.Totals.GivenUp++
-	if p.Progress.Written > 0 && p.writesOutput() {
+	if j.plan.Keep = nil; p.Progress.Written > 0 && p.writesOutput() {
 		j.plan.DiscardAll, j.plan.SparedRounds = true, p.After
 	}
 	if taken.shortage == nil {

@@ -32,9 +32,11 @@ type totals struct {
 	// Unordered says that some of the output is in the order of no input and no sort.
 	Unordered bool
 	// Outcomes are those of the Counted join, if there is one, and Sides are the names of its tables. Both are by skew.Side.
-	Counted      bool
-	Sides        [2]string
-	Outcomes     [2]plan.Outcomes
+	Counted  bool
+	Sides    [2]string
+	Outcomes [2]plan.Outcomes
+	// FlagsLost says that its match flags were given up, so that all build rows of some step are among the Matched.
+	FlagsLost    bool
 	SecondCopies secondCopies
 	// Speeds is by the steps' labels, since the cost function errs in another way for each.
 	Speeds map[string]speed
@@ -72,6 +74,9 @@ func (t *totals) add(p *step) {
 		if !p.mustRead() {
 			found.Unmatched = p.Sides[side].Rows
 		}
+		if p.Progress.Shape.FlagsLost && skew.Side(side) == skew.Build {
+			found, t.FlagsLost = plan.Outcomes{Matched: p.Progress.Tables[side].Passed}, true
+		}
 		if tally.Matched {
 			t.Outcomes[side].Matched += found.Matched
 		}
@@ -86,7 +91,10 @@ func (t *totals) lastNotes() map[string]any {
 	notes := map[string]any{"second_copies": t.SecondCopies, "steps_done": t.Steps, "spilled": t.Spilled, "order_kept": !t.Unordered}
 	if build, probe := t.Outcomes[skew.Build], t.Outcomes[skew.Probe]; t.Counted {
 		notes["passing_rows"] = t.bySide(build.Matched+build.Unmatched, probe.Matched+probe.Unmatched)
-		notes["unmatched_rows"] = t.bySide(build.Unmatched, probe.Unmatched)
+		unmatched := map[string]*int64{t.Sides[skew.Build]: &build.Unmatched, t.Sides[skew.Probe]: &probe.Unmatched}
+		if notes["unmatched_rows"] = unmatched; t.FlagsLost {
+			unmatched[t.Sides[skew.Build]], notes["flags_lost"] = nil, "a worker died or was too slow, and only this count needed its match flags"
+		}
 	}
 	return notes
 }
@@ -126,8 +134,8 @@ func (p *step) choices() map[string]any {
 	return notes
 }
 
-// stageTime is a line of the report's note "stages", which is of the last round but for
-// leftovers: the seconds into it by which the median rank and the last one ended a stage.
+// stageTime is a line of the report's note "stages", which is of the last round that did more
+// than catch up: the seconds into it by which the median rank and the last one ended a stage.
 type stageTime struct {
 	Stage  string  `json:"stage"`
 	Median float64 `json:"median"`
@@ -159,7 +167,7 @@ type secondCopies struct {
 const mostCopyLines, mostCopyLinesAtOnce = 100, 20
 
 // A CopyCount has the requests that were Asked of a second server too, those of which it Won, and their Bytes with the replies.
-// Rows, and the work of so many Buckets, were left to a later round.
+// Rows, and the work of so many Buckets, were done by others or left to a later round.
 type CopyCount struct {
 	Asked   int   `json:"asked"`
 	Won     int   `json:"won"`
@@ -205,10 +213,16 @@ func (s *secondCopies) addRequests(round int, results []plan.Result) {
 	s.addLines(lines)
 }
 
-func (s *secondCopies) addLeft(round int, left []schedule.Leaving) {
+func (s *secondCopies) addMoved(round int, moved []schedule.Moved, results []plan.Result, reports [][]byte) {
 	var lines []copyLine
-	for _, l := range left {
-		lines = append(lines, copyLine{CopyCause: CopyCause{round, l.Rank, "share", string(l.Why)}, CopyCount: CopyCount{Rows: l.Rows, Buckets: l.Buckets}})
+	for rank, m := range moved {
+		why := cmp.Or(results[rank].Left, plan.Late)
+		if reports[rank] == nil {
+			why = plan.Closed
+		}
+		if m != (schedule.Moved{}) {
+			lines = append(lines, copyLine{CopyCause: CopyCause{round, rank, "share", string(why)}, CopyCount: CopyCount{Rows: m.Rows, Buckets: m.Buckets}})
+		}
 	}
 	s.addLines(lines)
 }

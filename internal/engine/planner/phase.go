@@ -94,16 +94,13 @@ func (p *step) mustRead() bool {
 // label names the round last planned.
 func (p *step) label() string {
 	switch {
-	case p.catchesUp():
-		return "leftover"
 	case p.joins(), p.Phase == finishing, p.Phase == undoing:
 		return p.Phase.String()
 	}
 	return p.spec.Label
 }
 
-// catchesUp reports whether the round last planned has only work that was left.
+// catchesUp reports whether the round last planned has only work that earlier ones have had.
 func (p *step) catchesUp() bool {
-	probe := &p.Progress.Tables[skew.Probe]
-	return p.Phase == probing && (probe.Leftover || probe.Open != nil)
+	return p.Phase == probing && (p.Progress.Behind || p.Progress.Tables[skew.Probe].Open != nil)
 }

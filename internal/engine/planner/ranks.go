@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"lockstep"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
@@ -25,11 +24,9 @@ func (p *step) ranks() int { return p.Progress.Ranks - p.Progress.Away.Len() }
 
 func (p *step) partitions() int { return p.Progress.Set.Buckets / place.Cut }
 
-func (p *step) viaStore() bool { return p.saved.Exchange == lockstep.ExchangeStore }
-
 // leastRanks returns how many it takes to hold the build table, of which the fullest may have a bucket or two more than the mean.
 func (p *step) leastRanks() int {
-	if p.viaStore() || p.NeedsAll {
+	if p.NeedsAll {
 		return p.saved.Ranks
 	}
 	return int(min(1+p.ranksFilled()*(place.Cut+2)/place.Cut, float64(p.saved.Ranks)))
@@ -37,10 +34,7 @@ func (p *step) leastRanks() int {
 
 // leastFinishing returns the next round's lockstep.Plan.Least.
 func (p *step) leastFinishing() int {
-	switch {
-	case p.viaStore():
-		return 0
-	case p.Progress.MayClose() && p.Tries < mostTries:
+	if p.Progress.MayClose() && p.Tries < mostTries {
 		return p.leastRanks()
 	}
 	return max(p.saved.Ranks-len(p.saved.Absent), p.leastRanks())

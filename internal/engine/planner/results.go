@@ -13,42 +13,43 @@ import (
 
 // taken is what the job must know of a round.
 type taken struct {
-	left []schedule.Leaving
-	// void says that nothing of the round counts, and anew that the step must begin again. With a shortage, it is given up.
-	void, anew bool
-	shortage   *flow.Shortage
+	// Taken is zero if nothing of the round counts.
+	schedule.Taken
+	// anew says that the step must begin again. With a shortage, it is given up.
+	anew     bool
+	shortage *flow.Shortage
 	// mismatch is the schedule.ErrContents for which it must begin again, if any.
 	mismatch error
 }
 
 // take takes in the results of the round just saved. Its error says what does not add up.
-func (p *step) take(results []plan.Result) (t taken, err error) {
+func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err error) {
 	worst := worstOf(results)
 	p.Overruns = 0
-	p.job.Bulky = p.job.Bulky || slices.ContainsFunc(results, func(r plan.Result) bool { return r.Bulky })
+	p.job.Bulky = p.job.Bulky || slices.ContainsFunc(seals, func(s schedule.Seal) bool { return s.Bulky })
 	switch {
 	case p.Phase == sampling:
 		p.takeSample(worst.Sample)
 		return t, nil
 	case p.Phase == undoing:
-		return taken{void: true, anew: true, shortage: p.GivesUp}, nil
+		return taken{anew: true, shortage: p.GivesUp}, nil
 	case p.Phase == finishing:
 		p.Tries++
-		p.HasEmptyFile = slices.ContainsFunc(results, func(r plan.Result) bool { return len(r.Done) > 0 && r.Done[0].OK })
+		p.HasEmptyFile = slices.ContainsFunc(results, func(r plan.Result) bool { return r.Finished })
 		return t, nil
 	case worst.Overflow.Any():
 		return p.takeOverflow(worst.Overflow), nil
 	case slices.ContainsFunc(results, func(r plan.Result) bool { return r.Scattered }):
 		keys, err := p.job.partitionKeys(fieldsOf(p.spec.Schema))
-		return taken{void: true, shortage: &flow.Shortage{SortBy: keys}}, err
+		return taken{shortage: &flow.Shortage{SortBy: keys}}, err
 	}
-	if p.joins() && (worst.Refused || worst.Swamped) {
+	if p.joins() && (worst.Refused || worst.Left == plan.NoRoom) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)
 	}
 	aim, isTimed := p.aim(p.Phase), p.Progress.Planned.HasNewRows()
-	if t.left, err = p.Progress.Take(results); errors.Is(err, schedule.ErrContents) && !p.Mismatched {
+	if t.Taken, err = p.Progress.Take(seals); errors.Is(err, schedule.ErrContents) && !p.Mismatched {
 		p.Mismatched = true
-		return taken{void: true, anew: true, mismatch: err}, nil
+		return taken{anew: true, mismatch: err}, nil
 	} else if err != nil {
 		return t, err
 	}
@@ -67,9 +68,9 @@ func (p *step) take(results []plan.Result) (t taken, err error) {
 func (p *step) takeOverflow(o plan.Overflow) taken {
 	work, need := p.Progress.Planned.Work[0], o.Footprint
 	if p.spec.Sets[o.Set].BroadcastPipe != nil {
-		return taken{void: true, shortage: &flow.Shortage{Set: o.Set, Footprint: need}}
+		return taken{shortage: &flow.Shortage{Set: o.Set, Footprint: need}}
 	}
-	t := taken{void: true, anew: work.Action == plan.Filling && work.Set == flow.Own}
+	t := taken{anew: work.Action == plan.Filling && work.Set == flow.Own}
 	others := min(p.budget().Estimated-p.footprint(o.Set), need)
 	if t.anew { // The rest of the table is yet to come.
 		need = others + (need-others)*float64(p.Sides[skew.Build].Rows)/float64(p.Progress.Tables[skew.Build].Done()+work.Rows)
@@ -80,7 +81,7 @@ func (p *step) takeOverflow(o plan.Overflow) taken {
 	case len(p.Progress.Away) > 0 && need/p.Fullest/float64(p.saved.Ranks) <= b.Room(p.saved.Memory):
 		p.NeedsAll = true
 	case p.spreadHeavyKeys(o):
-		return taken{void: true, anew: true}
+		return taken{anew: true}
 	default:
 		t.shortage = &flow.Shortage{Set: o.Set, Footprint: (need - others) / p.Fullest}
 	}
@@ -141,7 +142,7 @@ func (p *step) takeSample(s *plan.Sample) {
 	p.choose()
 }
 
-// worstOf returns the largest overflow with all ranks' heavy keys, the longest loading, any refusal and the sample. It is Swamped if any wave had no room.
+// worstOf returns the largest overflow with all ranks' heavy keys, the longest loading, any refusal and the sample. Its Left says whether any wave had no room.
 func worstOf(results []plan.Result) (worst plan.Result) {
 	heavy := map[skew.KeyClass]int{}
 	for _, r := range results {
@@ -149,8 +150,11 @@ func worstOf(results []plan.Result) (worst plan.Result) {
 			heavy[class] = max(heavy[class], lines)
 		}
 		worst.Loading, worst.Refused, worst.Sample = max(worst.Loading, r.Loading, r.Seeking), worst.Refused || r.Refused, cmp.Or(worst.Sample, r.Sample)
-		swamped := r.Swamped || r.Left == plan.NoRoom
-		if worst.Swamped = worst.Swamped || swamped; r.Overflow.Footprint > worst.Overflow.Footprint || (swamped || r.Refused) && !worst.Overflow.Any() {
+		noRoom := r.Left == plan.NoRoom
+		if noRoom {
+			worst.Left = r.Left
+		}
+		if r.Overflow.Footprint > worst.Overflow.Footprint || (noRoom || r.Refused) && !worst.Overflow.Any() {
 			worst.Overflow = r.Overflow
 		}
 	}

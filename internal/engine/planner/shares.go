@@ -54,7 +54,7 @@ func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 	switch {
 	case side == skew.Probe && w.plan == PlanLookup:
 		return p.waves(slice, w)
-	case side == skew.Build && p.Combines, p.viaStore(), slice.Rows() == 0:
+	case side == skew.Build && p.Combines, slice.Rows() == 0:
 	default:
 		first, _ := rows.Group(slice.From)
 		last, _ := rows.Group(slice.To - 1)
@@ -64,10 +64,10 @@ func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 	return rows.Divide(slice, max(n, p.makers(side, w)), schedule.NearestEdge)
 }
 
-// wantsSmallWaves reports whether waves are downloaded whole, and one more costs little. Through the store each
-// costs requests, and if ranks are away, each lists the others in the plan that all get.
+// wantsSmallWaves reports whether waves are downloaded whole, and one more costs little. If ranks
+// are away, each lists the others in the plan that all get.
 func (p *step) wantsSmallWaves() bool {
-	return p.tables[skew.Probe].prefetches() && !p.viaStore() && len(p.Progress.Away) == 0
+	return p.tables[skew.Probe].prefetches() && len(p.Progress.Away) == 0
 }
 
 // waveBytes returns the stored bytes that a wave should have.
@@ -119,14 +119,18 @@ func (p *step) addPieces(task *plan.Task, shares []plan.Share) {
 		for _, share := range shares {
 			for i := range share.Morsels[at] {
 				m, side := &share.Morsels[at][i], skew.Side(task.Query.Stages[work.Stage].Source.Scan.Table)
-				m.Pieces = p.tables[side].Catalog.piecesFor(z.PlannedFor, m.Span)
-				if p.tables[side].prefetches() && (work.Action == plan.Filling || work.Action == plan.Scanning) {
-					m.Pieces = p.Sides[side].fetches(m.Pieces, z, work.Action == plan.Scanning)
-				}
-				m.Pieces = plan.TrimDeletions(m.Pieces)
+				m.Pieces = p.piecesOf(side, m.Span, z, work.Action)
 			}
 		}
 	}
+}
+
+func (p *step) piecesOf(side skew.Side, morsel split.Span, z *plan.Sizes, action plan.Action) []plan.Piece {
+	pieces := p.tables[side].Catalog.piecesFor(z.PlannedFor, morsel)
+	if p.tables[side].prefetches() && (action == plan.Filling || action == plan.Scanning) {
+		pieces = p.Sides[side].fetches(pieces, z, action == plan.Scanning)
+	}
+	return plan.TrimDeletions(pieces)
 }
 
 // fetches cuts a morsel's files into pieces of one request each, and says which are fetched ahead. A lookup holds all of those at once.

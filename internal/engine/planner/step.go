@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -224,19 +225,19 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	if p.Phase != finishing {
 		p.Phase = p.nextPhase()
 	}
-	task := plan.Task{ThroughStore: p.viaStore(), Epoch: p.Progress.Epoch, Away: p.Progress.Away, Position: p.Position, Capped: p.job.isCapped()}
+	task := plan.Task{Epoch: p.Progress.Epoch, Away: p.Progress.Away, Position: p.Position, Capped: p.job.isCapped(), MaxRows: cmp.Or(p.saved.MaxRows, p.job.MaxRows)}
 	var shares []plan.Share
 	switch p.Phase {
 	case undoing:
 		shares = make([]plan.Share, p.saved.Ranks)
 	case finishing:
 		task.Sizes = p.sizes(work{})
-		task.Work, shares = p.Progress.DealFinish(p.stages())
+		task.Work, shares = p.Progress.PlanFinish(p.stages())
 	case sampling:
 		task.Sizes = p.sizes(p.rest(joining))
-		task.Work, shares = p.Progress.DealSample(p.stages(), p.SmallSample)
+		task.Work, shares = p.Progress.PlanSample(p.stages(), p.SmallSample)
 	default:
-		if shares, err = p.deal(round, &task); err != nil {
+		if shares, err = p.planWork(round, &task); err != nil {
 			return lockstep.Fatal(err)
 		}
 	}
@@ -249,7 +250,7 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	}
 	p.addPieces(&task, shares)
 	round.Label, round.Memory, round.Exchange, round.Least = p.label(), p.saved.Memory, p.saved.Exchange, p.leastFinishing()
-	round.Retry = p.catchesUp() || p.Progress.Tables[skew.Build].Open != nil
+	round.Retry = p.Phase == probing && !p.Progress.Planned.HasNewRows() || p.Progress.Tables[skew.Build].Open != nil || p.Progress.Stalled > 0
 	round.Common, err = exactjson.Marshal(task)
 	for _, share := range shares {
 		data, shareErr := share.Encode()
@@ -258,8 +259,8 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	return err
 }
 
-// deal plans a round that takes the next slice of every split, or catches up with what was left.
-func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share, _ error) {
+// planWork plans a round that takes the next slice of every split, or catches up with what was left.
+func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Share, _ error) {
 	if !p.Progress.Begun() {
 		p.Grids = skew.Marshal(p.Spread.Apply(p.Estimates.Grids, p.partitions()))
 	}
@@ -269,21 +270,20 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 	if task.Sizes = p.sizes(w); p.joins() {
 		task.Undecided = []plan.Ranges{flow.Own: p.Progress.Set.Undecided}
 	}
-	task.LostLimit, task.LeftoverCost = p.leavingLimits(w)
+	task.LateStart = p.lateStart(w)
 	p.fitOpenPasses(task.Sizes)
-	task.Work, shares = p.Progress.Deal(schedule.Order{
+	task.Work, shares = p.Progress.Plan(schedule.Wish{
 		Stages: p.stages(), Reads: [2]bool{p.Phase.reads(skew.Build), p.Phase.reads(skew.Probe)}, Parts: rounds,
 		Morsels: func(side skew.Side, slice split.Span) []split.Span { return p.morsels(side, slice, w) },
-		InStep:  p.viaStore(), Shuffle: p.Plan == PlanShuffle, Sizes: task.Sizes,
+		Shuffle: p.Plan == PlanShuffle, Sizes: task.Sizes,
 	})
-	task.CatchesUp = p.catchesUp()
 	for id, set := range p.spec.Sets {
 		if kept, ok := p.Kept[set.Name]; ok {
 			p.Progress.Locate(&kept.Filled, plan.SetID(id), shares)
 		}
 	}
 	if p.Phase == building { // whose slices may have been cut short
-		w.rows[skew.Build] = p.mostRows(skew.Build, p.Progress.Slices(skew.Build))
+		w.rows[skew.Build] = p.mostRows(skew.Build, p.Progress.Planned.Slices[skew.Build])
 	}
 	if err := p.Pace.begin(p.life(), p.workSeconds(w), rounds); err != nil {
 		return nil, err
@@ -295,8 +295,6 @@ func (p *step) deal(round *lockstep.Plan, task *plan.Task) (shares []plan.Share,
 	}
 	// The pace is that of the slowest rank, which must not be the measure of its own lateness.
 	task.Takes = min(round.Takes, duration(firstSlowdown*(p.loadingPartition()+p.Pace.Planned)))
-	// Through the store nobody can do a slow worker's work. In a longer round, the others would die before its successor had caught up.
-	round.ReplaceSlow = p.viaStore() && round.Takes < duration(p.life()/3)
 	// A build round's speed says too little about a probe round's to show a time left.
 	if probe := &p.Progress.Tables[skew.Probe]; p.Phase == probing && probe.Rounds > 0 && probe.Open == nil {
 		round.Left = round.Takes * time.Duration(rounds)

@@ -84,6 +84,8 @@ func (j *job) beginStep(ctx context.Context) error {
 		p.Phase = finishing
 		return nil
 	}
+	guarded := j.Setting.Guarded && j.Totals.Sides[skew.Build] == LeftTable
+	p.Progress.Shape.Dispensable = spec.Load == nil && spec.Tally[skew.Build] == plan.Unpaired{Matched: true, Unmatched: true} && !guarded
 	if why := p.foreseenShortage(); why != nil {
 		if err := j.flow.GiveUp(*why, j.Setting.room()); err != nil {
 			return lockstep.Fatal(err)

@@ -113,13 +113,10 @@ func (b *batch) run() error {
 	return err
 }
 
-// awaitOwn returns once the rank's own rows are sealed as far as they will be, and tells the dealer if that is not all.
+// awaitOwn returns once the rank's own rows are sealed as far as they will be, and tells the dealer so.
 func (b *batch) awaitOwn() error {
-	err := b.sealed.Wait()
-	if b.next < len(b.tasks) {
-		b.say(plan.Seal{Says: plan.Dropped})
-	}
-	return err
+	defer b.say(plan.Seal{Says: plan.Dropped})
+	return b.sealed.Wait()
 }
 
 // morsels yields those that are still wanted.

@@ -42,8 +42,8 @@ func (s *rankRound) newOutput(ctx context.Context, at int, isCopy bool, ends fun
 	out := &output{rankRound: s, stage: st, isCopy: isCopy}
 	out.ctx, out.cancel = s.orders.until(ctx, ends)
 	schema, options := st.schemas[len(st.Operators)], write.Options{
-		Position: s.Position, Streams: s.matchers(), GroupBytes: s.Sizes.GroupBytes, Room: s.Sizes.DirectoriesRoom(s.round.Memory()), SlowLink: plan.IsSlowLink(s.round.LinkRate()),
-		Seals: s.Work[at].Action != plan.Finishing, Uncounted: isCopy,
+		Position: s.Position, Streams: s.matchers(), GroupBytes: s.Sizes.GroupBytes, Room: s.Sizes.DirectoriesRoom(s.round.Memory()),
+		Seals: s.Work[at].Action != plan.Finishing, Copy: isCopy,
 	}
 	if st.table != nil {
 		options.Progress = s.round.Advance

@@ -76,7 +76,8 @@ func (p *Pass) Rows() int64 { return rowsOf(p.Morsels) }
 
 // A Round is what Plan has given out. Nothing else changes until it is taken, so it can be planned again.
 type Round struct {
-	Work []plan.Work
+	Work  []plan.Work
+	Sizes plan.Sizes
 	// Slices has, by skew.Side, what it takes of each split, and Passes the passes that it begins with those.
 	Slices [2][]split.Span
 	Passes [2]Pass
@@ -119,7 +120,7 @@ type drafter struct {
 // Plan returns the next round's work and each rank's share, whose morsels have no pieces yet.
 func (p *Progress) Plan(o Wish) ([]plan.Work, []plan.Share) {
 	d, set := drafter{Progress: p, Wish: o, shares: make([]plan.Share, p.Ranks)}, &p.Set
-	p.Planned = Round{}
+	p.Planned = Round{Sizes: o.Sizes}
 	if open := p.Tables[skew.Build].Open != nil; open || o.Reads[skew.Build] {
 		work := plan.Work{Action: plan.Filling, Stage: o.Fill, Set: o.Held, Pass: set.Passes}
 		if open {

@@ -34,6 +34,8 @@ type Progress struct {
 	Spooled [][]byte
 	// Found has the keys of the counted probe rows that have a partner, and Flagged those that the decided buckets had flags for.
 	Found, Flagged plan.Sketch
+	// Behind says that a round has had all rows that remained, so that later ones only catch up.
+	Behind bool
 	// Stalled is how many rounds in a row have counted nothing.
 	Stalled int
 

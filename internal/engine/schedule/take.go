@@ -72,7 +72,7 @@ func (p *Progress) Take(seals []Seal) (Taken, error) {
 	} else {
 		p.takeBack()
 	}
-	p.Planned = Round{}
+	p.Behind, p.Planned = r.Final, Round{}
 	slices.Sort(t.Kept)
 	return t.Taken, cmp.Or(t.checkSaved(), p.checkFlags())
 }

@@ -84,7 +84,7 @@ func prepare(ctx context.Context, s *lockstep.Saved) (*planner.Query, error) {
 	both := l.operands()
 	both[right].KeysOnly = !a.How.Pairs()
 	build, err := planner.ChooseBuildSide(ctx, s, [2]*planner.Operand{&both[left].Operand, &both[right].Operand})
-	q := &planner.Query{Options: a.options(), Root: joinTree(a.How, l, &both, build), Tables: l.tables[:], Columns: l.columns}
+	q := &planner.Query{Options: a.options(), Root: joinTree(a.How, l, &both, build), Tables: l.tables[:], Columns: l.columns, Guarded: a.Expect != "" || a.MinMatched > 0}
 	if err == nil && a.Expect == ManyToOne && !a.How.Pairs() {
 		q.Root, err = withSurplus(q.Root, l, &both)
 	} else {

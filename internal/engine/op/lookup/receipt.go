@@ -71,7 +71,7 @@ var (
 // prove compares what the wave is about to join with what its servers have answered.
 func (w *wave) prove() error {
 	var due receipt
-	routes, stay := w.Buckets.Set.Routes, w.Morsels[w.number].Stay
+	routes, stay := w.Buckets.Set.Routes, w.morsel.Stay
 	for number, hash := range w.keys.Hashes {
 		for _, row := range w.groups.Rows(int32(number)) {
 			due.addRows(hash, int(row), 1)

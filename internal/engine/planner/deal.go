@@ -1,0 +1,92 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"lockstep"
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/schedule"
+	"lockstep/internal/engine/skew"
+	"lockstep/internal/engine/split"
+	"lockstep/internal/exactjson"
+)
+
+// Deal is a lockstep.Program.Deal.
+func Deal(s *lockstep.Saved) (lockstep.Dealer, error) {
+	j, err := resume(s, 0)
+	if err != nil {
+		return nil, err
+	}
+	p := j.Step
+	if p.Phase == sampling || p.Phase == finishing || p.Phase == undoing {
+		return nil, nil
+	}
+	terms := schedule.Terms{
+		Life:   s.Lifetime,
+		Divide: p.Sides[skew.Probe].divide,
+		Pieces: func(morsel split.Span) []plan.Piece {
+			return p.piecesOf(skew.Probe, morsel, &p.Progress.Planned.Sizes, plan.Scanning)
+		},
+	}
+	if most := cmp.Or(s.MaxRows, j.Setting.MaxRows); most > 0 && p.writesOutput() {
+		terms.MaxRows = max(most-j.Setting.Output.Written-p.Progress.Written, 1)
+	}
+	return DealerOf(&p.Progress, terms), nil
+}
+
+// divide cuts rows that are dealt.
+func (t *sideTable) divide(rows split.Span, n int) []split.Span {
+	return t.Offsets().Divide(rows, n, schedule.NearestEdge)
+}
+
+// DealerOf returns the dealer of the round that p has last planned.
+func DealerOf(p *schedule.Progress, t schedule.Terms) lockstep.Dealer {
+	return &dealer{schedule.NewDealer(p, t), make([]schedule.Presence, p.Ranks)}
+}
+
+// A dealer decodes and encodes for a schedule.Dealer.
+type dealer struct {
+	dealer *schedule.Dealer
+	ranks  []schedule.Presence
+}
+
+func (d *dealer) Sealed(now time.Duration, s lockstep.Seal) error {
+	seal, err := decodeSeal(s)
+	if err != nil {
+		return err
+	}
+	return d.dealer.Sealed(now, seal)
+}
+
+func (d *dealer) Deal(now time.Duration, ranks []lockstep.RankState) (orders []lockstep.Order) {
+	for rank, state := range ranks {
+		d.ranks[rank] = schedule.Presence(state)
+	}
+	for rank, o := range d.dealer.Deal(now, d.ranks) {
+		data, _ := exactjson.Marshal(o) // A share has the same types.
+		orders = append(orders, lockstep.Order{Rank: lockstep.Rank(rank), Data: data})
+	}
+	return orders
+}
+
+func decodeSeal(s lockstep.Seal) (schedule.Seal, error) {
+	seal := schedule.Seal{Rank: int(s.Rank), Worker: s.Worker}
+	if err := exactjson.Unmarshal(s.Note, &seal.Seal); err != nil {
+		return seal, fmt.Errorf("reading a seal of rank %d: %w", s.Rank, err)
+	}
+	if isSpool := len(seal.Where) > 0; !isSpool && seal.Written != s.Rows {
+		return seal, fmt.Errorf("rank %d has sealed %d rows, but its files have %d", s.Rank, seal.Written, s.Rows)
+	}
+	return seal, nil
+}
+
+// DecodeSeals returns those of a round.
+func DecodeSeals(all []lockstep.Seal) (seals []schedule.Seal, err error) {
+	seals = make([]schedule.Seal, len(all))
+	for i := 0; i < len(all) && err == nil; i++ {
+		seals[i], err = decodeSeal(all[i])
+	}
+	return seals, err
+}
