@@ -88,7 +88,8 @@ func NewDealer(p *Progress, t Terms) *Dealer {
 	for rank := range p.Ranks {
 		d.workers = append(d.workers, &worker{rank: rank})
 	}
-	d.rows, d.buckets = newRowDealer(d), newBucketDealer(d)
+	d.rows = newRowDealer(d)
+	d.buckets = newBucketDealer(d)
 	return d
 }
 
