@@ -55,7 +55,7 @@ func TestDrawnJoinsAreExactWhateverBefallsTheirWorkers(t *testing.T) {
 							o.Work[i].Again = z
 						}
 					}
-					o.LostLimit = min(o.LostLimit, 300*time.Millisecond)
+					o.LateStart = min(o.LateStart, 300*time.Millisecond)
 					grids(o)
 				})
 				planned := p.Plan

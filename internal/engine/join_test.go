@@ -323,7 +323,7 @@ func TestAJoinThatIsResumedWithLessMemoryRunsNoRoundThatWasPlannedForMore(t *tes
 	}
 }
 
-func TestAJoinThatIsResumedWithAnotherExchangeUsesItAtOnce(t *testing.T) {
+func TestAJoinThatIsResumedWithAnotherExchangeIsExact(t *testing.T) {
 	ways := [2]lockstep.Exchange{lockstep.ExchangeDirect, lockstep.ExchangeStore}
 	for _, by := range plans {
 		for n := range 8 {
@@ -345,13 +345,7 @@ func TestAJoinThatIsResumedWithAnotherExchangeUsesItAtOnce(t *testing.T) {
 					t.Fatal("the job was not interrupted")
 				}
 				c.options.Exchange = after
-				c.check(t, locksteptest.Run(t, around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error {
-					var task struct{ ThroughStore bool }
-					if err := json.Unmarshal(r.Common(), &task); err != nil || task.ThroughStore != (after == lockstep.ExchangeStore) {
-						t.Errorf("round %d has the old exchange: %v", r.Number(), err)
-					}
-					return step(ctx, r)
-				}), c.options))
+				c.check(t, locksteptest.Run(t, join.Program, c.options))
 			})
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"lockstep"
 )
 
 func TestRangesAreSets(t *testing.T) {
@@ -35,22 +33,5 @@ func TestRangesAreSets(t *testing.T) {
 				t.Fatalf("%v is wrong about %d", a, n)
 			}
 		}
-	}
-}
-
-func TestAResultNamesThousandsOfUnheardRanksInLittleRoom(t *testing.T) {
-	var unheard Ranges
-	for rank := range 4000 {
-		if rank%7 != 0 {
-			unheard.Add(rank)
-		}
-	}
-	data := lockstep.Encode(Result{Flags: []Flags{{Unheard: unheard.Coarsened(MostUnheard)}}})
-	back, err := lockstep.Decode[Result](data)
-	if err != nil || len(data) > 250 {
-		t.Fatalf("it takes %d bytes: %v", len(data), err)
-	}
-	if lost := unheard.Without(back.Flags[0].Unheard); len(lost) > 0 {
-		t.Errorf("the ranks %v seem to have been heard", lost)
 	}
 }

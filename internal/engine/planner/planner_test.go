@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/data/listing"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/sample"
 	"lockstep/internal/engine/schedule"
@@ -34,13 +35,20 @@ var inner, anti = flow.Join{Pairs: true}, flow.Join{Alone: [2]plan.Unpaired{skew
 type rehearsal struct {
 	saved lockstep.Saved
 	plan  *lockstep.Plan // the last, with its notes
-	alter func(rank int, r *plan.Result)
+	alter func(rank int, r *answer)
 	// fixed is the seconds that any round takes, and loading those that a probe round takes as well.
 	fixed, loading, slowdown float64
 	// seeking is the seconds that each wave of a lookup takes to reach its first row.
 	seeking float64
 	// overruns counts the rounds that outlasted a life.
 	overruns int
+}
+
+// An answer is what a rank has to say of a round. Its seals are by Work, and one that has no Units is not sent.
+type answer struct {
+	plan.Result
+	seals []plan.Seal
+	flags plan.Seal
 }
 
 // rehearse begins at the end of the sampling round of an inner join of two tables with files of 2M rows. The smaller one fits any memory.
@@ -160,29 +168,38 @@ func (h *rehearsal) task() (task plan.Task) {
 
 func (h *rehearsal) answer() (rows []int64, err error) {
 	s, task := &h.saved, h.task()
-	s.Reports, s.Took = nil, nil
+	s.Reports, s.Took, s.Seals = nil, nil, nil
+	servers, scanned := place.Servers{Buckets: task.Query.Sets[flow.Own].Buckets, Ranks: s.Ranks, Away: slices.Collect(task.Away.All)}, plan.Ranges{{To: math.MaxInt}}
+	owned := make([]plan.Ranges, s.Ranks)
+	for bucket := range servers.Buckets {
+		owned[servers.Owner(bucket)].Add(bucket)
+	}
 	for rank, data := range s.Plan.Shares {
 		var mine plan.Share
 		if err := mine.Decode(data); err != nil {
 			return nil, err
 		}
-		r, read, seconds := plan.Result{Flags: []plan.Flags{{}}}, int64(0), h.fixed
+		heard := plan.Heard{Scanned: scanned, Loaded: true, Told: true}
+		r, read, seconds := answer{flags: plan.Seal{Says: plan.Flagged, Share: rank, Units: owned[rank], Heard: heard}}, int64(0), h.fixed
 		for at, work := range task.Work {
 			var n int64
+			var spans []split.Span
 			for _, m := range mine.Morsels[at] {
-				n += m.Rows()
+				n, spans = n+m.Rows(), append(spans, m.Span)
 			}
-			done := plan.Done{OK: true, Where: []byte{1}, Count: plan.Count{Read: n, Sent: n, Received: n, Outcomes: plan.Outcomes{Matched: n}}}
+			seal := plan.Seal{Work: at, Share: rank, Units: owned[rank].Within(work.Buckets), Heard: heard}
+			seal.Done = plan.Done{Where: []byte{1}, Count: plan.Count{Read: n, Passed: n, Sent: n, Received: n, Outcomes: plan.Outcomes{Matched: n}}}
 			switch read += n; work.Action {
 			case plan.Loading:
-				done = r.Done[at-1]
-				done.Made, done.Written = 1, 1
+				seal.Done, r.seals[at-1].Units = r.seals[at-1].Done, nil
+				seal.Made, seal.Written = 1, 1
 			case plan.Scanning:
-				done.Made, done.Written, seconds = 1, 1, seconds+h.seeking*float64(len(mine.Morsels[at]))
+				seal.Units, seal.Morsels = plan.RangesOf(spans...), mine.Morsels[at]
+				seal.Made, seal.Written, seconds = 1, 1, seconds+h.seeking*float64(len(mine.Morsels[at]))
 			case plan.Sampling:
 				r.Sample = &plan.Sample{Output: float64(work.Rows)}
 			}
-			r.Done = append(r.Done, done)
+			r.seals = append(r.seals, seal)
 		}
 		rows = append(rows, read)
 		if h.alter != nil {
@@ -192,7 +209,12 @@ func (h *rehearsal) answer() (rows []int64, err error) {
 		if s.Plan.Label == probing.String() {
 			seconds, r.Loading = seconds+h.loading, duration(h.loading)
 		}
-		s.Reports, s.Took = append(s.Reports, lockstep.Encode(r)), append(s.Took, duration(seconds))
+		for _, seal := range append(r.seals, r.flags) {
+			if note, _ := json.Marshal(seal); len(seal.Units) > 0 {
+				s.Seals = append(s.Seals, lockstep.Seal{Rank: lockstep.Rank(rank), Note: note})
+			}
+		}
+		s.Reports, s.Took = append(s.Reports, lockstep.Encode(r.Result)), append(s.Took, duration(seconds))
 	}
 	return rows, nil
 }
@@ -211,7 +233,7 @@ func (h *rehearsal) finish(t testing.TB) (rounds [][]int64, err error) {
 func TestTheMainJobTakesFewRoundsWithSmallPlans(t *testing.T) {
 	for _, ranks := range []int{1000, 4000} {
 		h := rehearse(t, ranks, 1536*plan.MiB, [2]int{450, 3000})
-		h.alter = func(rank int, _ *plan.Result) {
+		h.alter = func(rank int, _ *answer) {
 			p := h.saved.Plan
 			if len(p.State) > 400*plan.KiB || len(p.Common) > 3*plan.KiB || len(p.Shares[rank]) > plan.KiB {
 				t.Fatalf("a plan has %d bytes of state, %d for all and %d for one", len(p.State), len(p.Common), len(p.Shares[rank]))
@@ -340,10 +362,10 @@ func TestWavesShrinkUntilTheyAreTooManyAndThenTheRowsAreShuffled(t *testing.T) {
 	h := rehearse(t, 2, 8*plan.GiB, [2]int{1, 2})
 	h.change(t, func(p *step) { p.job.Plan = PlanLookup })
 	var waves []int
-	h.alter = func(rank int, r *plan.Result) {
+	h.alter = func(rank int, r *answer) {
 		work := h.task().Work
 		if at := slices.IndexFunc(work, func(w plan.Work) bool { return w.Action == plan.Scanning }); at >= 0 {
-			if r.Done, r.Left = r.Done[:at], plan.NoRoom; rank == 0 {
+			if r.seals, r.Left = r.seals[:at], plan.NoRoom; rank == 0 {
 				waves = append(waves, len(work[at].Makers))
 			}
 		}
@@ -475,18 +497,18 @@ func TestTheFirstRoundFitsALifetimeOnASlowLink(t *testing.T) {
 	}
 }
 
-func TestRowsThatALateRankLeftGoToTheOthers(t *testing.T) {
+func TestRowsThatNoSealCoversAreSpreadOverTheRanks(t *testing.T) {
 	const late = 3
 	h := rehearse(t, 8, 8*plan.GiB, [2]int{2, 16})
 	h.change(t, func(p *step) { p.job.Plan = PlanLookup })
-	h.alter = func(rank int, r *plan.Result) {
+	h.alter = func(rank int, r *answer) {
 		if rank == late && h.saved.Round == 1 {
-			r.Done[1], r.Left = plan.Done{}, plan.Late
+			r.seals[1].Units = nil
 		}
 	}
 	rounds, err := h.finish(t)
 	must(t, err)
-	if last := rounds[len(rounds)-1]; len(rounds) != 2 || last[late] > 0 || slices.Max(last) > rounds[0][late]/5 {
+	if last := rounds[len(rounds)-1]; len(rounds) != 2 || slices.Max(last) > rounds[0][late]/5 {
 		t.Errorf("the ranks read %v", rounds)
 	}
 }
@@ -529,16 +551,16 @@ func must(t testing.TB, err error) {
 func TestNoCommitUnlessEveryRowIsAccountedFor(t *testing.T) {
 	for want, alter := range map[string]func(*plan.Done, *schedule.Table){
 		"do not cover":    func(_ *plan.Done, t *schedule.Table) { t.Splits[1].To-- },
-		"read twice":      func(_ *plan.Done, t *schedule.Table) { t.Splits[1].To++ },
+		"read twice":      func(_ *plan.Done, t *schedule.Table) { t.Covered.Add(int(t.Splits[1].To - 1)) },
 		"were read":       func(d *plan.Done, _ *schedule.Table) { d.Read-- },
 		"rows were sent":  func(d *plan.Done, _ *schedule.Table) { d.Received-- },
 		"were written":    func(d *plan.Done, _ *schedule.Table) { d.Written++ },
 		"partner or none": func(d *plan.Done, _ *schedule.Table) { d.Outcomes.Unmatched++ },
 	} {
 		h := rehearse(t, 3, plan.GiB, [2]int{1, 20})
-		h.alter = func(rank int, r *plan.Result) {
+		h.alter = func(rank int, r *answer) {
 			if rank == 1 && h.saved.Round == 2 {
-				h.change(t, func(p *step) { alter(&r.Done[1], &p.Progress.Tables[skew.Probe]) })
+				h.change(t, func(p *step) { alter(&r.seals[1].Done, &p.Progress.Tables[skew.Probe]) })
 			}
 		}
 		if _, err := h.finish(t); err == nil || !strings.Contains(err.Error(), want) {
@@ -549,20 +571,19 @@ func TestNoCommitUnlessEveryRowIsAccountedFor(t *testing.T) {
 
 func TestTheFilesOfARoundThatWasGivenUpAreDiscarded(t *testing.T) {
 	h := rehearse(t, 3, 8*plan.GiB, [2]int{1, 2})
-	h.saved.Files = []string{"part"}
-	h.alter = func(rank int, r *plan.Result) {
+	h.alter = func(rank int, r *answer) {
 		if rank == 1 && h.saved.Round == 1 {
 			r.Overflow = plan.Overflow{Footprint: 0.9 * plan.PartitionRoom(h.saved.Memory), Memory: h.saved.Memory}
 		}
 	}
 	for epoch := range 2 {
 		_, err := h.next(t)
-		if must(t, err); len(h.plan.Discard) != epoch || h.task().Epoch != epoch || h.plan.Done > 0 {
-			t.Errorf("round %d is of epoch %d, has %d rows done and discards %v", h.saved.Round, h.task().Epoch, h.plan.Done, h.plan.Discard)
+		if must(t, err); len(h.plan.Keep) > 0 || h.task().Epoch != epoch || h.plan.Done > 0 {
+			t.Errorf("round %d is of epoch %d, has %d rows done and keeps %v", h.saved.Round, h.task().Epoch, h.plan.Done, h.plan.Keep)
 		}
 	}
-	if _, err := h.next(t); err != nil || !h.plan.Commit || h.plan.Discard != nil {
-		t.Errorf("the last plan discards %v: %v", h.plan.Discard, err)
+	if _, err := h.next(t); err != nil || !h.plan.Commit || h.plan.Keep == nil {
+		t.Errorf("the last plan keeps %v: %v", h.plan.Keep, err)
 	}
 }
 
@@ -578,7 +599,7 @@ func TestARoundDoesWithoutRanksOnlyIfTheRestHoldTheBuildTable(t *testing.T) {
 	}
 	h.saved.Ranks, h.saved.Absent = 4, nil
 	must(t, h.take(front.Replan(t.Context(), &h.saved)))
-	h.alter = func(_ int, r *plan.Result) {
+	h.alter = func(_ int, r *answer) {
 		r.Overflow = plan.Overflow{Footprint: h.task().Sizes.Estimated, Memory: h.saved.Memory}
 	}
 	_, err := h.answer()
@@ -593,16 +614,16 @@ func TestPlansStaySmallWhenAThirdOfTheRanksAreClosed(t *testing.T) {
 	perRank := func(ranks int) int {
 		h := rehearse(t, ranks, 8*plan.GiB, [2]int{ranks / 2, 3 * ranks})
 		h.change(t, func(p *step) { p.job.Plan = PlanLookup })
-		h.alter = func(rank int, r *plan.Result) {
-			r.Done[2].OK, r.SecondCopies = false, []plan.SecondCopy{{What: "answers", Of: rank, Asked: 1}}
+		h.alter = func(rank int, r *answer) {
+			r.seals[2].Units, r.SecondCopies = nil, []plan.SecondCopy{{What: "answers", Of: rank, Asked: 1}}
 			if rank%3 == 0 {
-				*r, h.saved.Absent = plan.Result{}, append(h.saved.Absent, lockstep.Rank(rank))
+				*r, h.saved.Absent = answer{}, append(h.saved.Absent, lockstep.Rank(rank))
 			}
 		}
 		_, err := h.next(t)
 		must(t, errors.Join(err, h.take(front.Plan(t.Context(), &h.saved))))
 		notes, err := json.Marshal(h.plan.Notes)
-		if must(t, err); h.plan.Label != "leftover" || len(notes) > 8*plan.KiB || len(h.plan.Common) > 3*plan.KiB+8*ranks {
+		if must(t, err); h.plan.Label != "probe" || len(notes) > 8*plan.KiB || len(h.plan.Common) > 3*plan.KiB+8*ranks {
 			t.Errorf("a %s round of %d ranks has %d bytes for all, and %d of notes", h.plan.Label, ranks, len(h.plan.Common), len(notes))
 		}
 		return (len(h.plan.State) + len(slices.Concat(h.plan.Shares...))) / ranks

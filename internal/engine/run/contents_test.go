@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -25,13 +24,24 @@ type sabotage struct {
 	by planner.PlanKind
 	// garbled is the work whose Filling's replies have a key changed.
 	garbled plan.Action
-	// losesReport says that rank 1's first report of joined rows is lost.
+	// losesReport says that the first joined rows of rank 1 are lost, with its flags.
 	losesReport bool
 	alter       func(task *plan.Task, share *plan.Share)
 	noticedAs   string
 }
 
-var ofRankOne = regexp.MustCompile(`^part-(at\d+-)?00001-`)
+// loseJoinedRows voids what was sealed of rank 1's share in a round that has files, but for its fill. It reports whether the round was such.
+func loseJoinedRows(s *lockstep.Saved) bool {
+	if !slices.ContainsFunc(s.Seals, func(seal lockstep.Seal) bool { return len(seal.Files) > 0 }) {
+		return false
+	}
+	for i, seal := range must(planner.DecodeSeals(s.Seals)) {
+		if seal.Share == 1 && (seal.Says != plan.Did || taskOf(s.Plan.Common).Work[seal.Work].Action != plan.Filling) {
+			s.Seals[i].Note, s.Seals[i].Rows = encode(plan.Seal{Says: plan.Dropped}), 0
+		}
+	}
+	return true
+}
 
 // firstKey is so large that no other bytes of a reply look like a key.
 const firstKey = 0x1234_5678_0000
@@ -60,11 +70,7 @@ func (r garbling) Call(ctx context.Context, to lockstep.Rank, request []byte) ([
 // program is a join that is sabotaged in its first so many epochs.
 func (b sabotage) program(epochs int) lockstep.Program {
 	next := func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		var lost []string
-		if b.losesReport && len(s.Files) > 0 {
-			lost = slices.DeleteFunc(slices.Clone(s.Files), func(name string) bool { return !ofRankOne.MatchString(name) })
-			b.losesReport, s.Reports[1] = false, nil
-		}
+		b.losesReport = b.losesReport && !loseJoinedRows(s)
 		p, err := join.Plan(ctx, s)
 		if err != nil || p.Commit {
 			return p, err
@@ -77,11 +83,10 @@ func (b sabotage) program(epochs int) lockstep.Program {
 			b.alter(&task, &share)
 			p.Shares[rank] = must(share.Encode())
 		}
-		task.LostLimit, task.LeftoverCost = 0, 0
-		p.Common, p.Discard = must(exactjson.Marshal(task)), append(p.Discard, lost...)
+		p.Common = must(exactjson.Marshal(task))
 		return p, nil
 	}
-	return lockstep.Program{Name: "join", Elastic: true, Plan: next, Step: func(ctx context.Context, r *lockstep.Round) error {
+	return lockstep.Program{Name: "join", Elastic: true, Plan: next, Deal: planner.Deal, Step: func(ctx context.Context, r *lockstep.Round) error {
 		var task plan.Task
 		must(0, exactjson.Unmarshal(r.Common(), &task))
 		network := garbling{Round: r}

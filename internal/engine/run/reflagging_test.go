@@ -31,24 +31,21 @@ func (w *world) joinPastADeafOwner(args join.Args, deaf lockstep.Rank) (decided 
 			must(0, exactjson.Unmarshal(s.Plan.Common, &task))
 		}
 		for at, work := range task.Work {
-			for rank, data := range s.Plan.Shares {
+			for _, data := range s.Plan.Shares {
 				var share plan.Share
 				switch must(0, share.Decode(data)); work.Action {
 				case plan.Scanning:
 					s.Absent = slices.Delete([]lockstep.Rank{0, 1, 2, 3}, int(deaf), int(deaf)+1)
 				case plan.Reflagging:
 					told = append(told, share.Morsels[at]...)
-				case plan.Deciding:
-					decided.Add(must(lockstep.Decode[plan.Result](s.Reports[rank])).Done[at].Outcomes)
 				}
 			}
 		}
 		p, err := join.Plan(ctx, s)
-		if err == nil && !p.Commit { // No rank may leave its rows, however busy the machine is.
-			task = plan.Task{}
-			must(0, exactjson.Unmarshal(p.Common, &task))
-			task.LostLimit, task.LeftoverCost = 0, 0
-			p.Common = must(exactjson.Marshal(task))
+		for i := 0; err == nil && i < len(p.Keep); i++ {
+			if seal := must(planner.DecodeSeals(s.Seals))[p.Keep[i]]; task.Work[seal.Work].Action == plan.Deciding {
+				decided.Add(seal.Outcomes)
+			}
 		}
 		return p, err
 	}})
@@ -72,11 +69,14 @@ func TestLostFlagsAreToldTheKeysOfTheirOwnMorsels(t *testing.T) {
 			large := w.scan(rows, func(i int64) row { return row{i / 4} })
 			small := w.scan(paired+unasked, func(i int64) row { return row{first/4 + i} })
 			args := join.Args{Left: w.tables[0].URL, Right: w.tables[1].URL, On: []string{"n0"}, How: how}
+			if how != join.Right {
+				args.Left, args.Right = args.Right, args.Left
+			}
 			if got := w.joinPastADeafOwner(args, c.deaf); got != (plan.Outcomes{Matched: paired, Unmatched: unasked}) {
 				t.Errorf("the report and the guards are given %+v", got)
 			}
 			w.expect(map[join.Kind][]row{
-				join.Right: slices.Concat(large.rows[first:], small.rows[paired:]), join.Semi: large.rows[first:], join.Anti: large.rows[:first],
+				join.Right: slices.Concat(large.rows[first:], small.rows[paired:]), join.Semi: small.rows[:paired], join.Anti: small.rows[paired:],
 			}[how], 0)
 		})
 	}

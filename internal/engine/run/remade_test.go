@@ -107,7 +107,7 @@ func reap(t *testing.T, round borrowed, task plan.Task, at int, memory int64) (a
 // remake makes a Filling's morsels as their first makers do, and then as other workers do in a later round.
 func remake(t *testing.T, round borrowed, task plan.Task, at int) {
 	const small, large = 64 * plan.MiB, 8 * plan.GiB // A small worker must read some of the table in slabs.
-	task.Work, task.Query.Sets, task.LostLimit = slices.Clone(task.Work), slices.Clone(task.Query.Sets), 0
+	task.Work, task.Query.Sets, task.LateStart = slices.Clone(task.Work), slices.Clone(task.Query.Sets), 0
 	task.Sizes.Budget, task.Query.Sets[flow.Own].Rows = plan.Budget{}, 0 // No bucket is held, so broadcasts have all the room.
 	task.Sizes.PlannedFor, task.Sizes.Matchers, task.Sizes.BatchBytes, task.Sizes.Lookup, task.Sizes.Combiner = small, 8, 256*plan.KiB, 0, plan.MiB
 	first, w := reap(t, round, task, at, small), &task.Work[at]

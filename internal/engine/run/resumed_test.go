@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 
 	"lockstep"
@@ -24,15 +23,12 @@ func (w *world) resumeWithAnOpenPass(sql string, workers int) (label string) {
 	for i, t := range w.tables {
 		args.Tables[string(rune('a'+i))] = query.Table{URL: t.URL}
 	}
-	p := lockstep.Program{Name: "sql", Version: "1", Inputs: query.Inputs, Elastic: true}
+	p := lockstep.Program{Name: "sql", Version: "1", Inputs: query.Inputs, Deal: planner.Deal, Elastic: true}
 	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		if s.Memory == less || len(s.Files) == 0 {
-			return query.Plan(ctx, s)
+		if s.Memory == more {
+			loseJoinedRows(s)
 		}
-		s.Reports[1] = nil
-		next := must(query.Plan(ctx, s))
-		next.Discard = slices.DeleteFunc(s.Files, func(name string) bool { return !strings.HasPrefix(name, "part-00001-") })
-		return next, nil
+		return query.Plan(ctx, s)
 	}
 	p.Replan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		next := must(query.Replan(ctx, s))

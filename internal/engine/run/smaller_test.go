@@ -43,9 +43,9 @@ func (w *world) runOnlyWhatFits(crashes bool, isTooMuch func(*plan.Task) bool) {
 				return nil, errors.New("a round stays too much for its workers")
 			}
 			again := *s
-			again.Round, again.Reports, again.Plan, again.Crashed = 0, nil, next.Last(), crashes
+			again.Round, again.Reports, again.Seals, again.Plan, again.Crashed = 0, nil, nil, next.Last(), crashes
 			next = must(query.Replan(ctx, &again))
-			next.Discard, next.DiscardAll, next.SparedRounds = first.Discard, first.DiscardAll, first.SparedRounds
+			next.Keep, next.DiscardAll, next.SparedRounds = first.Keep, first.DiscardAll, first.SparedRounds
 		}
 		return next, err
 	}})
@@ -156,9 +156,9 @@ func TestAWorkerReadsNothingOfSavedBucketsThatCannotFit(t *testing.T) {
 		}
 		next := must(query.Plan(ctx, s))
 		task := taskOf(next.Common)
-		task.Work, task.LostLimit, task.LeftoverCost = task.Work[len(task.Work)-1:], 0, 0
+		task.Work = task.Work[len(task.Work)-1:]
 		share := plan.Share{Footprint: float64(s.Memory), Saved: []plan.Stored{{Buckets: task.Work[0].Buckets, Where: []byte("nowhere")}}}
-		return &lockstep.Plan{Common: must(exactjson.Marshal(task)), Shares: slices.Repeat([][]byte{must(share.Encode())}, ranks)}, nil
+		return &lockstep.Plan{State: next.State, Constant: next.Constant, Common: must(exactjson.Marshal(task)), Shares: slices.Repeat([][]byte{must(share.Encode())}, ranks)}, nil
 	}})
 }
 

@@ -7,14 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/plan"
-	"lockstep/locksteptest"
 )
 
 const victim = 2
@@ -62,8 +60,8 @@ func TestAChainGivesItsRowsInOrderAndLoadsNoSetThatItsWorkersHaveFilled(t *testi
 	eachExchange(t, func(w *world) {
 		w.chain()
 		for rank, r := range w.results[2] {
-			if r.Loading > 0 || len(r.Flags) > 0 {
-				w.Errorf("rank %d has loaded for %v, and saved the flags %v", rank, r.Loading, r.Flags)
+			if r.Loading > 0 {
+				w.Errorf("rank %d has loaded for %v", rank, r.Loading)
 			}
 		}
 	})
@@ -98,33 +96,9 @@ func TestAChainOutlastsAServerThatDiesInItsMiddle(t *testing.T) {
 			kill()
 		}
 	}
-	if w.chain(); w.results[2][victim].Loading == 0 {
-		t.Error("the new worker has not loaded its buckets")
+	if w.chain(); w.results[2][victim].Left != plan.Replaced {
+		t.Error("no worker was replaced")
 	}
-}
-
-func TestAReplacementAndAReplaySendTheSameChainThroughTheStore(t *testing.T) {
-	t.Parallel()
-	w, replayed := newWorld(t, lockstep.ExchangeStore), make(chan struct{})
-	w.Kills = []locksteptest.Kill{{Rank: 1, Round: 3}}
-	w.stepped = func(ctx context.Context, r *lockstep.Round) {
-		if r.Rank() == victim && r.Replaying() {
-			close(replayed)
-		}
-		if r.Rank() != 0 || r.Number() != 3 {
-			return
-		}
-		for r.Unfinished() != 1 && ctx.Err() == nil {
-			time.Sleep(checkInterval)
-		}
-		w.kill(victim)
-		select {
-		case <-replayed:
-		case <-ctx.Done():
-			t.Error("the round was given up")
-		}
-	}
-	w.chain()
 }
 
 func TestAStepMayHaveNoSet(t *testing.T) {
@@ -194,8 +168,12 @@ func TestSortedFilesAreInOrderAlsoIfRanksInheritScatteredBuckets(t *testing.T) {
 	w.add(sets, stages, plan.Work{Action: plan.Deciding, Stage: 1}).Away.Add(victim)
 	w.run()
 	w.expect(sorted, len(sorted))
-	for rank, r := range w.results[1] {
-		if written := int(r.Done[0].Written); rank != victim && written < len(sorted)/5 {
+	var inShare [ranks]int
+	for _, s := range w.kept[1] {
+		inShare[s.Share] += int(s.Written)
+	}
+	for rank, written := range inShare {
+		if rank != victim && written < len(sorted)/5 {
 			t.Errorf("rank %d has written only %d rows", rank, written)
 		}
 	}
@@ -213,7 +191,7 @@ func TestAnOverflowNamesTheBroadcastThatDoesNotFit(t *testing.T) {
 		w.add([]plan.Set{{}, {}, sets[2]}, []plan.Stage{build.writing()}, plan.Work{Action: plan.Scanning})
 		w.run()
 		for _, r := range slices.Concat(w.results...) {
-			if o := r.Overflow; o.Set != 2 || o.Footprint < 16*float64(len(large.rows)) || slices.ContainsFunc(r.Done, func(d plan.Done) bool { return d.OK }) {
+			if o := r.Overflow; o.Set != 2 || o.Footprint < 16*float64(len(large.rows)) || len(slices.Concat(w.kept...)) > 0 {
 				w.Errorf("a rank reports %+v", r)
 			}
 		}

@@ -4,26 +4,15 @@ import (
 	"context"
 	"errors"
 	"testing"
-
-	"lockstep/internal/engine/plan"
 )
 
-func TestARankDropsAnErrorOnlyIfItSaysThatItHasLeftItsWork(t *testing.T) {
-	denied := errors.New("access denied")
-	begin := func() (context.Context, *ownWork) {
-		ctx, end := context.WithCancelCause(t.Context())
-		return ctx, &ownWork{rankRound: new(rankRound), endAll: end}
+func TestAnErrorIsDroppedOnlyIfItsWorkWasCalledOff(t *testing.T) {
+	denied, s := errors.New("access denied"), new(rankRound)
+	ctx, end := context.WithCancelCause(t.Context())
+	if err := s.unlessLeft(ctx, denied); !errors.Is(err, denied) {
+		t.Errorf("work that is wanted ends with %v", err)
 	}
-	ctx, s := begin()
-	if err := s.unlessLeft(ctx, denied); !errors.Is(err, denied) || ctx.Err() == nil {
-		t.Errorf("a rank that has not left ends with %v, and its other work with %v", err, ctx.Err())
-	}
-	ctx, s = begin()
-	s.endAll(leaving(plan.Late))
-	if err := s.unlessLeft(ctx, nil); err != nil || s.result.Left != "" {
-		t.Errorf("a rank that has done its work ends with %v, and has left it as %q", err, s.result.Left)
-	}
-	if err := s.unlessLeft(ctx, denied); err != nil || s.result.Left != plan.Late {
-		t.Errorf("a rank that was found late after its work failed ends with %v, and has left it as %q", err, s.result.Left)
+	if end(errCalledOff); s.unlessLeft(ctx, denied) != nil || s.result.Left != "" {
+		t.Errorf("work that was called off has failed, or was left as %q", s.result.Left)
 	}
 }

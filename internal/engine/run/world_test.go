@@ -21,6 +21,9 @@ import (
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/planner"
+	"lockstep/internal/engine/schedule"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
 	"lockstep/internal/exactjson"
 	"lockstep/locksteptest"
@@ -57,16 +60,19 @@ type world struct {
 	locksteptest.Options
 	tables []plan.Table
 	files  []plan.Piece // by table
-	// calling is told of each request before it is sent, and stepped of each step that has returned.
+	// calling is told of each request before it is sent.
 	calling func(ctx context.Context, r *lockstep.Round, to lockstep.Rank, request []byte)
-	stepped func(ctx context.Context, r *lockstep.Round)
 	job     chan *locksteptest.Job
 
 	longShares bool
 
 	rounds  []plan.Task
 	results [][]plan.Result
-	saved   map[int][]plan.Stored // by the set's name
+	kept    [][]schedule.Seal
+	// progress is of the round under way alone.
+	progress schedule.Progress
+	scanned  plan.Piece
+	saved    map[int][]plan.Stored // by the set's name
 }
 
 func newWorld(t *testing.T, exchange lockstep.Exchange) *world {
@@ -183,7 +189,7 @@ func (l line) writing() plan.Stage {
 // add adds a round, in the epoch of its own set's name.
 func (w *world) add(sets []plan.Set, stages []plan.Stage, work ...plan.Work) *plan.Task {
 	w.rounds = append(w.rounds, plan.Task{
-		Query: plan.Query{Seed: 1, Sets: sets, Stages: stages}, Epoch: sets[0].Name, ThroughStore: w.Exchange == lockstep.ExchangeStore, Work: work,
+		Query: plan.Query{Seed: 1, Sets: sets, Stages: stages}, Epoch: sets[0].Name, Work: work,
 		Sizes: plan.Sizes{
 			Prefetch: 16 * plan.MiB, Lookup: 16 * plan.MiB, Window: 32 * plan.KiB, BatchRows: 700, BatchBytes: 16 * plan.KiB, Pending: 32 * plan.KiB,
 			Message: 4 * plan.KiB, Matchers: 3, MatchRows: 900, MatchBytes: 32 * plan.KiB, GroupBytes: 64 * plan.KiB, PlannedFor: 128 * plan.MiB,
@@ -196,6 +202,9 @@ func (w *world) add(sets []plan.Set, stages []plan.Stage, work ...plan.Work) *pl
 func (w *world) deal(task *plan.Task) []plan.Share {
 	shares, present := make([]plan.Share, ranks), plan.Below(ranks).Without(task.Away)
 	task.Query.Tables = w.tables
+	w.progress = schedule.Progress{Ranks: ranks, Away: task.Away, Set: schedule.Set{Buckets: allBuckets.Len()}, Shape: schedule.Shape{NoDeciding: true, Uncounted: [2]bool{true, true}}, Stalled: 2}
+	planned := &w.progress.Planned
+	planned.Work = task.Work
 	for at := range task.Work {
 		work := &task.Work[at]
 		for rank := range shares {
@@ -204,21 +213,33 @@ func (w *world) deal(task *plan.Task) []plan.Share {
 		if work.ID = uint64(10*len(w.results) + at); work.Action != plan.Scanning {
 			work.Buckets = allBuckets
 		}
-		if work.Action == plan.Deciding {
+		if planned.Final = work.Action != plan.Filling; work.Action == plan.Deciding {
+			w.progress.Set.Undecided = allBuckets
 			continue
 		}
 		piece := w.files[task.Query.Stages[work.Stage].Source.Scan.Table]
 		work.Rows, work.Makers, piece.Bytes = piece.To, slices.Repeat([]plan.Ranges{present}, waves), piece.Size
+		morsels, slice := []schedule.Morsel(nil), make([]split.Span, ranks)
 		for i, n := int64(0), int64(waves*present.Len()); i < n; i++ {
 			rank := slices.Collect(present.All)[i/waves]
 			piece.Span = split.Span{From: work.Rows * i / n, To: work.Rows * (i + 1) / n}
 			work.Tags += plan.Tag(rank, len(shares[rank].Morsels[at]), piece.Span)
 			shares[rank].Morsels[at] = append(shares[rank].Morsels[at], plan.Morsel{Span: piece.Span, Pieces: []plan.Piece{piece}, Stay: rank})
+			morsels = append(morsels, schedule.Morsel{Span: piece.Span, Maker: rank, Stay: rank})
+			slice[rank] = split.Span{From: piece.To - slice[rank].Rows() - piece.Rows(), To: piece.To}
+		}
+		if work.Action == plan.Filling {
+			planned.Passes[skew.Build] = schedule.Pass{Morsels: morsels, Lacking: allBuckets}
+		} else {
+			planned.Scanned, planned.Slices[skew.Probe], w.scanned = morsels, slice, piece
 		}
 	}
 	for id, set := range task.Query.Sets {
 		for _, stored := range w.saved[set.Name] {
 			for rank := range shares {
+				if !stored.Buckets.Meets(served(task, rank)) {
+					continue
+				}
 				shares[rank].Saved = append(shares[rank].Saved, plan.Stored{Set: plan.SetID(id), Buckets: stored.Buckets.Within(served(task, rank)), Where: stored.Where})
 			}
 		}
@@ -234,19 +255,22 @@ func served(task *plan.Task, rank int) (buckets plan.Ranges) {
 }
 
 func (w *world) plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
-	if saved.Round > 0 {
-		last, results := &w.rounds[saved.Round-1], make([]plan.Result, ranks)
-		for rank, report := range saved.Reports {
-			if results[rank] = must(lockstep.Decode[plan.Result](report)); last.Work[0].Action == plan.Filling {
-				w.saved[last.Epoch] = append(w.saved[last.Epoch], plan.Stored{Buckets: served(last, rank), Where: results[rank].Done[0].Where})
-			}
-		}
-		w.results = append(w.results, results)
-	}
-	if saved.Round == len(w.rounds) {
-		return &lockstep.Plan{Commit: true}, nil
-	}
 	p := new(lockstep.Plan)
+	if saved.Round > 0 {
+		results, seals := must(lockstep.DecodeAll[plan.Result](saved.Reports)), must(planner.DecodeSeals(saved.Seals))
+		p.Keep = must(w.progress.Take(seals)).Kept
+		w.results, w.kept = append(w.results, results), append(w.kept, nil)
+		for _, at := range p.Keep {
+			w.kept[saved.Round-1] = append(w.kept[saved.Round-1], seals[at])
+		}
+		for _, filled := range w.progress.Set.Saved {
+			epoch := w.rounds[saved.Round-1].Epoch
+			w.saved[epoch] = append(w.saved[epoch], filled.Stored)
+		}
+	}
+	if p.Commit = saved.Round == len(w.rounds); p.Commit {
+		return p, nil
+	}
 	for _, share := range w.deal(&w.rounds[saved.Round]) {
 		if w.longShares {
 			share.Morsels = append(share.Morsels, make([]plan.Morsel, 5000)) // of no work
@@ -279,16 +303,26 @@ func (w *world) kill(rank lockstep.Rank) {
 	job.Kill(rank)
 }
 
-func (w *world) run() { w.runAs(lockstep.Program{Plan: w.plan}) }
+func (w *world) dealer(*lockstep.Saved) (lockstep.Dealer, error) {
+	return planner.DealerOf(&w.progress, schedule.Terms{
+		Divide: func(rows split.Span, _ int) []split.Span { return []split.Span{rows} },
+		Pieces: func(rows split.Span) []plan.Piece {
+			piece := w.scanned
+			piece.Span = rows
+			return []plan.Piece{piece}
+		},
+	}), nil
+}
+
+func (w *world) run() { w.runAs(lockstep.Program{Plan: w.plan, Deal: w.dealer}) }
 
 // runAs runs a program's plans with the engine's step.
 func (w *world) runAs(p lockstep.Program) {
-	w.Out = w.TempDir()
+	if w.Out = w.TempDir(); p.Deal == nil {
+		p.Deal = planner.Deal
+	}
 	p.Name, p.Step = "steps", func(ctx context.Context, r *lockstep.Round) error {
 		err := stepWith(ctx, r, ask.New(tapped{r, w}))
-		if err == nil && w.stepped != nil {
-			w.stepped(ctx, r)
-		}
 		if err != nil && ctx.Err() == nil {
 			return lockstep.Fatal(err) // A second try would hide it.
 		}

@@ -126,7 +126,7 @@ func (b *bucketDealer) areOver() bool {
 		if len(l.lacking) == 0 {
 			continue
 		}
-		if !owner.Missing && !owner.rested && (b.rows.at < 0 || !owner.isBehind()) || l.parts == nil {
+		if !owner.rested && (b.needs(owner) || !owner.Missing && (b.rows.at < 0 || !owner.isBehind())) || l.parts == nil {
 			return false
 		}
 		for _, part := range l.parts {

@@ -259,10 +259,13 @@ func (d *Dealer) isOver() bool {
 	return overdue == len(awaited) || dispensable && overdue > 0
 }
 
+// needs reports whether rounds have counted nothing for so long that a missing rank with work must be waited for.
+func (d *Dealer) needs(w *worker) bool { return !d.progress.MayClose() && !d.progress.Away.Has(w.rank) }
+
 // awaits reports whether a worker may yet seal something that counts, or has a result to give, once the round is ending.
 func (d *Dealer) awaits(w *worker) bool {
 	switch {
-	case w.Missing || w.Finished:
+	case w.Missing && !d.needs(w) || w.Finished:
 		return false
 	case len(w.tasks) > 0 && w.Worker != 0:
 		return true

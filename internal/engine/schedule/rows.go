@@ -23,6 +23,8 @@ type rowDealer struct {
 	rows, counted, written int64
 	// seals counts those of workers' own morsels, and sealedWeight and sealedTime are their sums.
 	seals, sealedWeight, sealedTime float64
+	// A worker's last seal is often quick, since its parts go up side by side. Those so far took lastTime, for lastDue at their workers' paces.
+	lastTime, lastDue float64
 }
 
 // A share is a range of positions, cut wherever any task has begun or ended.
@@ -123,8 +125,10 @@ func (s *share) of(span split.Span) []*slice {
 
 func (r *rowDealer) slicesOf(t *task) []*slice { return r.shares[t.share].of(t.Span) }
 
-func (r *rowDealer) weightOf(t *task) (weight float64) {
-	for _, s := range r.slicesOf(t) {
+func (r *rowDealer) weightOf(t *task) float64 { return weightOf(r.slicesOf(t)) }
+
+func weightOf(some []*slice) (weight float64) {
+	for _, s := range some {
 		weight += s.weight
 	}
 	return weight
@@ -170,6 +174,9 @@ func (r *rowDealer) sealed(w *worker, seal *Seal) {
 		return has
 	})
 	if took := (r.now - w.since).Seconds(); weight > 0 {
+		if own && w.sealed > 0 && !slices.ContainsFunc(w.tasks, func(t *task) bool { return !t.isDealt() }) {
+			r.lastTime, r.lastDue = r.lastTime+took, r.lastDue+weight*w.busy/w.sealed
+		}
 		if w.sealed, w.busy, w.since = w.sealed+weight, w.busy+took, r.now; own {
 			r.seals, r.sealedWeight, r.sealedTime = r.seals+1, r.sealedWeight+weight, r.sealedTime+took
 		}
@@ -192,6 +199,12 @@ func (r *rowDealer) sealed(w *worker, seal *Seal) {
 
 // drop takes some tasks from a worker.
 func (r *rowDealer) drop(w *worker, lets func(*task) bool) {
+	if len(w.tasks) > 0 && lets(w.tasks[0]) { // It may have been about to seal that, but was no quicker.
+		if spent, step := (r.now - w.since).Seconds(), r.step(w); spent*w.sealed > step*w.busy || w.sealed == 0 && spent > step*w.pace/2 {
+			w.sealed, w.busy = w.sealed+step/2, w.busy+spent
+		}
+		w.since = r.now
+	}
 	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool {
 		drops := lets(t)
 		w.stale = w.stale || drops && t.isDealt()
@@ -276,10 +289,14 @@ func (r *rowDealer) foresee(w *worker, typical float64) (seals int) {
 	}
 	step, spent := r.step(w), (r.now - w.since).Seconds()
 	due := step * w.pace
-	if w.tasks[0].isDealt() {
+	if last := r.shares[w.tasks[0].share].slices; w.tasks[0].isDealt() {
 		due += dealLatency.Seconds()
+	} else if r.lastDue > 0 && w.sealed > 0 && step >= weightOf(r.shares[w.tasks[0].share].of(split.Span{From: w.tasks[0].From, To: last[len(last)-1].To})) {
+		due *= min(r.lastTime/r.lastDue, 1)
 	}
-	w.pace, seals = max(w.pace, (w.busy+spent)/(w.sealed+step)), 1
+	if w.pace, seals = max(w.pace, (w.busy+spent)/(w.sealed+step)), 1; spent > due+leastGain.Seconds() {
+		seals = math.MaxInt32 // It should have no more.
+	}
 	weight := 0.0
 	for _, t := range w.tasks {
 		if weight += r.weightOf(t); weight > step*(1+1e-9) {
@@ -311,7 +328,6 @@ func (r *rowDealer) estimate() (o outlook) {
 			live, o.anyQuick = live+1, o.anyQuick || w.pace <= slowest*o.pace
 		}
 	}
-	orphans := 0
 	for _, s := range r.shares {
 		for _, part := range s.slices {
 			if !r.isToDo(part) {
@@ -320,17 +336,18 @@ func (r *rowDealer) estimate() (o outlook) {
 			if o.horizon += part.weight * o.pace / float64(max(live, 1)); part.eta > (dealLatency + leastGain).Seconds() {
 				o.late = append(o.late, part)
 			}
-			if math.IsInf(part.eta, 1) {
-				orphans++
-			}
 		}
 	}
 	// With one task more a worker reads while it uploads. With two it is busy throughout, but the last of them end unevenly.
-	depth := 2
-	switch {
-	case o.pace == 0:
+	depth, through := 2, 0
+	for rank, w := range r.workers {
+		if w.isLive() && seals[rank] <= depth {
+			through++
+		}
+	}
+	if o.pace == 0 {
 		depth = 1
-	case orphans > 2*live:
+	} else if len(o.late) > (depth+2)*through {
 		depth = 3
 	}
 	for rank, w := range r.workers {
@@ -411,7 +428,7 @@ func (r *rowDealer) relieve(w *worker, o *outlook) {
 		return !t.isDealt() && slices.ContainsFunc(r.slicesOf(t), func(s *slice) bool { return s.heavy && isShared(s) && s.eta > 1.5*o.horizon+leastGain.Seconds() })
 	}
 	if !w.Missing && slices.ContainsFunc(w.tasks, holdsUp) {
-		r.drop(w, func(t *task) bool { return !t.isDealt() })
+		w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool { return !t.isDealt() })
 		w.quits, w.stale, w.since = true, true, r.now
 	}
 	for last := len(w.tasks) - 1; last > 0; last-- {

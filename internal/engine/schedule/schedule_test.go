@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"lockstep"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
@@ -31,6 +31,17 @@ type world struct {
 	shuffle bool
 	// overruns says that rounds are given up for being too long.
 	overruns bool
+	// A worker takes cost for a row, and heavyWeight times as much more for a heavy one. It lives for life, unless that is zero.
+	cost, life  time.Duration
+	heavy       split.Span
+	heavyWeight int64
+	// morsels, unless it is zero, is how many a share has. script is called at each tick of a round.
+	morsels      int
+	script       func(*run)
+	noSuccessors bool
+	// took and deals are of all rounds so far.
+	took  time.Duration
+	deals int
 
 	objects []object // by Where
 	// joined and filled count, by bucket and row, how often that probe row's matches were written, and that build row was saved.
@@ -61,6 +72,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		}
 	}
 	w.ranks, w.shuffle = 1+w.IntN(6), w.IntN(2) == 0
+	w.cost = time.Duration(1+w.IntN(20)) * tick
 	w.forget()
 	return w
 }
@@ -77,8 +89,8 @@ func (w *world) rareFault() bool {
 	return first && w.fault()
 }
 
-// deal plans a round as a planner might, in a coordinator that has just read the log.
-func (w *world) deal() ([]plan.Work, []plan.Share) {
+// plan plans a round as a planner might, in a coordinator that has just read the log.
+func (w *world) plan() ([]plan.Work, []plan.Share) {
 	if w.rareFault() {
 		w.ranks = 1 + w.IntN(9)
 	}
@@ -93,15 +105,15 @@ func (w *world) deal() ([]plan.Work, []plan.Share) {
 		w.Fatalf("with %+v, the ranks %v are away", a, w.p.Away)
 	}
 	w.shuffle = w.shuffle || w.rareFault()
-	o := Order{Stages: stages, Reads: [2]bool{w.p.Tables[skew.Build].Unread(), true}, Parts: 1, Shuffle: w.shuffle, InStep: w.fault()}
+	o := Wish{Stages: stages, Reads: [2]bool{w.p.Tables[skew.Build].Unread(), true}, Parts: 1, Shuffle: w.shuffle}
 	if w.trouble > 0 {
 		o.Parts = 1 + w.IntN(3)
 		o.Reads[skew.Probe] = !o.Reads[skew.Build] || w.IntN(2) == 0
 	}
 	o.Morsels = func(side skew.Side, s split.Span) []split.Span {
-		return w.tables[side].Offsets().Divide(s, 1+w.IntN(3), NearestEdge)
+		return w.tables[side].Offsets().Divide(s, cmp.Or(w.morsels, 1+w.IntN(3)), NearestEdge)
 	}
-	work, shares := w.p.Deal(o)
+	work, shares := w.p.Plan(o)
 	var logged bytes.Buffer
 	must(w.T, gob.NewEncoder(&logged).Encode(w.p))
 	w.p = &Progress{}
@@ -109,9 +121,9 @@ func (w *world) deal() ([]plan.Work, []plan.Share) {
 	return work, shares
 }
 
-// round deals a round, does it, and has it taken, unless it is given up.
+// round plans a round, does it, and has it taken, unless it is given up.
 func (w *world) round() {
-	work, shares := w.deal()
+	work, shares := w.plan()
 	if w.rareFault() {
 		if w.overruns {
 			w.p.Overran()
@@ -122,179 +134,7 @@ func (w *world) round() {
 		}
 		return
 	}
-	_, err := w.p.Take(w.results(work, shares))
-	must(w.T, err)
-}
-
-func (w *world) results(work []plan.Work, shares []plan.Share) (results []plan.Result) {
-	servers := place.Servers{Buckets: w.p.Set.Buckets, Ranks: w.ranks, Away: slices.Collect(w.p.Away.All)}
-	for rank := range shares {
-		s := step{world: w, rank: rank, work: work, shares: shares, rows: object{}, flags: object{}}
-		for _, owned := range servers.Owned(rank) {
-			s.buckets = s.buckets.Union(plan.Ranges{{From: int(owned.From), To: int(owned.To)}})
-		}
-		if !w.p.MayClose() || !w.fault() {
-			s.run()
-		}
-		result, err := lockstep.Decode[plan.Result](lockstep.Encode(s.result))
-		must(w.T, err)
-		results = append(results, result)
-	}
-	return results
-}
-
-// A step is one rank in one round.
-type step struct {
-	*world
-	rank        int
-	work        []plan.Work
-	shares      []plan.Share
-	buckets     plan.Ranges
-	rows, flags object
-	unheard     plan.Ranges
-	incomplete  bool
-	result      plan.Result
-}
-
-func (s *step) run() {
-	s.load(s.rows, s.shares[s.rank].Saved)
-	s.load(s.flags, s.shares[s.rank].Flags)
-	for at, work := range s.work {
-		leaves := s.p.MayLeave() && s.fault()
-		if leaves {
-			s.result.Left = []plan.Reason{plan.Late, plan.Replaced}[s.IntN(2)]
-		}
-		var done plan.Done
-		switch buckets := s.buckets.Within(work.Buckets); {
-		case work.Action == plan.Scanning:
-			done = s.scan(at, leaves)
-		case work.Set == stages.Passing && work.Action == plan.Filling:
-		case leaves && work.Action == plan.Filling: // It has the rows, but has not saved them.
-			s.fetch(at, buckets, s.rows, map[[2]int]int{})
-			fallthrough
-		case leaves:
-			s.incomplete = true
-		case work.Action == plan.Filling:
-			done = s.fill(at, buckets)
-		case work.Action == plan.Loading:
-			done = s.join(at-1, buckets)
-		case work.Action == plan.Reflagging:
-			done.OK = true
-			s.fetch(at, buckets, s.flags, map[[2]int]int{})
-		case !s.incomplete && len(s.unheard) == 0:
-			done = s.decide(buckets)
-		}
-		s.written += done.Written
-		s.result.Done = append(s.result.Done, done)
-	}
-	if !s.p.MayLeave() || !s.fault() {
-		s.result.Flags = []plan.Flags{{Where: s.put(s.flags), Unheard: s.unheard.Coarsened(2)}}
-	}
-}
-
-func (s *step) load(into object, all []plan.Stored) {
-	for _, stored := range all {
-		at, _ := lockstep.Decode[int](stored.Where)
-		for bucket := range stored.Buckets.All {
-			if into[bucket]&s.objects[at][bucket] != 0 || !s.buckets.Has(bucket) {
-				s.Fatalf("rank %d should not load bucket %d from %+v", s.rank, bucket, stored)
-			}
-			into[bucket] |= s.objects[at][bucket]
-		}
-	}
-}
-
-func (s *step) put(o object) []byte {
-	s.objects = append(s.objects, o)
-	return lockstep.Encode(len(s.objects) - 1)
-}
-
-// fetch brings all morsels of some work to some buckets.
-func (s *step) fetch(at int, buckets plan.Ranges, into object, times map[[2]int]int) (c plan.Count) {
-	for maker, share := range s.shares {
-		for _, m := range share.Morsels[at][:s.work[at].Morsels(maker)] {
-			for bucket := range buckets.All {
-				into[bucket] |= bitsOf(m.Span)
-				c.Received += m.Rows()
-				countRows(times, bucket, m.Span)
-			}
-			if buckets.Has(m.Stay * place.Cut) {
-				c.Add(plan.Count{Read: m.Rows(), Sent: m.Rows() * int64(s.p.Set.Buckets)})
-			}
-		}
-	}
-	return c
-}
-
-func countRows(times map[[2]int]int, bucket int, rows split.Span) {
-	for row := rows.From; row < rows.To; row++ {
-		times[[2]int{bucket, int(row)}]++
-	}
-}
-
-func (s *step) fill(at int, buckets plan.Ranges) plan.Done {
-	pass := object{}
-	count := s.fetch(at, buckets, pass, s.filled)
-	for bucket, rows := range pass {
-		s.rows[bucket] |= rows
-	}
-	return plan.Done{OK: true, Count: count, Where: s.put(pass)}
-}
-
-func (s *step) join(at int, buckets plan.Ranges) plan.Done {
-	s.expectAll(s.rows, skew.Build, buckets)
-	c := s.fetch(at, buckets, s.flags, s.joined)
-	c.Outcomes.Matched, c.Made, c.Written = c.Read, c.Received, c.Received
-	return plan.Done{OK: true, Count: c}
-}
-
-func (s *step) scan(at int, leaves bool) (d plan.Done) {
-	for asker, share := range s.shares {
-		if len(share.Morsels[at]) > 0 && s.fault() { // A second server has answered it, or nobody.
-			s.unheard.Add(asker)
-			continue
-		}
-		for _, m := range share.Morsels[at] {
-			for bucket := range s.buckets.All {
-				s.flags[bucket] |= bitsOf(m.Span)
-			}
-		}
-	}
-	if leaves {
-		return d
-	}
-	for _, m := range s.shares[s.rank].Morsels[at] {
-		if m.Rows() > 0 && s.p.Away.Has(s.rank) {
-			s.Fatalf("rank %d is away, but is to write the rows %v", s.rank, m.Span)
-		}
-		for bucket := range s.p.Set.Buckets {
-			countRows(s.joined, bucket, m.Span)
-		}
-		d.Add(plan.Count{Read: m.Rows(), Outcomes: plan.Outcomes{Matched: m.Rows()}, Made: m.Rows(), Written: m.Rows()})
-	}
-	d.OK = true
-	return d
-}
-
-func (s *step) decide(buckets plan.Ranges) plan.Done {
-	s.expectAll(s.rows, skew.Build, buckets)
-	s.expectAll(s.flags, skew.Probe, buckets)
-	done := plan.Done{OK: true}
-	for bucket := range buckets.All {
-		s.decided[bucket]++
-	}
-	if buckets.Has(0) {
-		done.Outcomes.Unmatched = s.tables[skew.Build].all().Rows()
-	}
-	return done
-}
-
-func (s *step) expectAll(o object, side skew.Side, buckets plan.Ranges) {
-	for bucket := range buckets.All {
-		if all := bitsOf(s.tables[side].all()); o[bucket] != all {
-			s.Fatalf("rank %d relies on bucket %d, which lacks the rows %b of table %d", s.rank, bucket, all&^o[bucket], side)
-		}
-	}
+	w.newRun(work, shares).finish().take()
 }
 
 // finish runs rounds until the job is done, of which there may be so many, and checks it.
@@ -315,7 +155,7 @@ func (w *world) finish(most int) {
 				}
 			}
 		}
-		if w.decided[bucket] != 1 || w.p.Written != w.written {
+		if n := w.decided[bucket]; n > 1 || n == 0 && !w.p.Shape.FlagsLost || w.p.Written != w.written {
 			w.Fatalf("bucket %d was decided %d times, and %d of %d written rows were counted", bucket, w.decided[bucket], w.p.Written, w.written)
 		}
 	}
@@ -341,16 +181,19 @@ func eachWorld(t *testing.T, n int, test func(*world)) {
 	}
 }
 
-// Ranks are absent or closed, leave work, lose flags and miss keys. Rounds are given up, the job changes its size, and a lookup turns into a shuffle.
+// Workers are absent, slow or frozen, die, have no room and miss keys, and so do coordinators die. Rounds are given up, the job changes its size, and a lookup turns into a shuffle.
 func TestEveryRowMeetsEveryBucketOnceWhateverGoesWrong(t *testing.T) {
 	eachWorld(t, *seeds, func(w *world) {
-		w.trouble = 0.5 * w.Float64()
+		w.trouble, w.p.Shape.Dispensable = 0.5*w.Float64(), w.IntN(3) == 0
+		if w.IntN(3) == 0 {
+			w.heavy, w.heavyWeight = split.Span{From: 3, To: 9}, 10
+		}
 		for rounds := w.IntN(20); rounds > 0 && !w.finished(); rounds-- {
 			w.round()
 		}
-		// Once the faults end, each round completes an open pass, the splits, or at least one range that was left.
+		// Once the faults end, each round completes an open pass, or all rows that it has time for.
 		w.trouble = 0
-		w.finish(5 + len(w.p.Tables[0].Left) + len(w.p.Tables[1].Left) + 2*w.p.Ranks)
+		w.finish(6)
 	})
 }
 
@@ -361,23 +204,25 @@ func TestPassesThatAreMadeSmallerStillReachEveryBucketOnce(t *testing.T) {
 			w.round()
 		}
 		w.trouble = 0
-		w.finish(30 + 2*w.p.Set.Buckets + len(w.p.Tables[0].Left) + len(w.p.Tables[1].Left))
+		w.finish(30 + 2*w.p.Set.Buckets)
 	})
 }
 
 func TestAJobWithoutFaultsTakesOneRound(t *testing.T) {
-	eachWorld(t, 100, func(w *world) { w.finish(1) })
+	eachWorld(t, 100, func(w *world) {
+		w.cost = tick
+		w.finish(1)
+	})
 }
 
-func TestAJobEndsEvenIfEveryRankLeavesAllThatItMay(t *testing.T) {
+func TestAJobEndsHoweverTroubledEachRoundIs(t *testing.T) {
 	eachWorld(t, *seeds/20, func(w *world) {
 		chance := []float64{1, 0.9, 0.6}[w.IntN(3)]
 		for rounds := 0; !w.finished(); rounds++ {
 			w.trouble = 0
-			work, shares := w.deal()
+			work, shares := w.plan()
 			w.trouble = chance
-			_, err := w.p.Take(w.results(work, shares))
-			if must(w.T, err); w.p.Stalled > closingStalls || rounds > 500 {
+			if w.newRun(work, shares).finish().take(); w.p.Stalled > closingStalls || rounds > 500 {
 				w.Fatalf("%d of %d rounds in a row have counted nothing", w.p.Stalled, rounds)
 			}
 		}
@@ -385,64 +230,66 @@ func TestAJobEndsEvenIfEveryRankLeavesAllThatItMay(t *testing.T) {
 	})
 }
 
-func TestResultsThatDoNotAddUpAreRefused(t *testing.T) {
+func TestSealsThatDoNotAddUpAreRefused(t *testing.T) {
 	const fill, scan, decide = 0, 1, 2
-	for want, alter := range map[string]func(r *plan.Result){
-		"were given out":      func(r *plan.Result) { r.Done[fill].Read++ },
-		"rows were sent":      func(r *plan.Result) { r.Done[fill].Received-- },
-		"before it had seen":  func(r *plan.Result) { r.Done[fill].OK = false },
-		"were not saved":      func(r *plan.Result) { r.Done[fill].Where, r.Done[scan] = nil, plan.Done{} },
-		"rank 1 was given":    func(r *plan.Result) { r.Done[scan].Read-- },
-		"rows were joined":    func(r *plan.Result) { r.Done[scan].Written++ },
-		"has left its work":   func(r *plan.Result) { r.Done[scan].OK = false },
-		"partner or none":     func(r *plan.Result) { r.Done[scan].Outcomes.Unmatched++ },
-		"none, but build has": func(r *plan.Result) { r.Done[decide].Outcomes.Matched++ },
+	for _, c := range []struct {
+		want  string
+		work  int
+		alter func(*Seal)
+	}{
+		{"were given out", fill, func(s *Seal) { s.Read++ }},
+		{"rows were sent", fill, func(s *Seal) { s.Received-- }},
+		{"have passed its filter", fill, func(s *Seal) { s.Passed++ }},
+		{"does not have", fill, func(s *Seal) { s.Share = 0 }},
+		{"does not have", scan, func(s *Seal) { s.Units[0].From-- }},
+		{"were read", scan, func(s *Seal) { s.Read-- }},
+		{"rows were joined", scan, func(s *Seal) { s.Written++ }},
+		{"partner or none", scan, func(s *Seal) { s.Outcomes.Unmatched++ }},
+		{"not those that were sealed", scan, func(s *Seal) { s.Morsels = s.Morsels[1:] }},
+		{"before it had seen", decide, func(s *Seal) { s.Heard.Scanned = s.Heard.Scanned.Without(plan.Below(1)) }},
+		{"none, but build has", decide, func(s *Seal) { s.Outcomes.Matched++ }},
 	} {
 		w := newWorld(t, 0)
-		w.ranks, w.shuffle, w.tables = 3, false, [2]groups{{{Rows: 30}}, {{Rows: 60}}}
-		results := w.results(w.deal())
-		alter(&results[1])
-		_, err := w.p.Take(results)
-		if err = cmp.Or(err, w.p.Check([2]plan.Table{{URL: "build", Rows: 30}, {Rows: 60}})); !strings.Contains(fmt.Sprint(err), want) {
-			t.Errorf("got %v, want %q", err, want)
+		w.ranks, w.shuffle, w.cost, w.tables = 3, false, tick, [2]groups{{{Rows: 30}}, {{Rows: 60}}}
+		seals := w.newRun(w.plan()).finish().seals
+		for i, s := range seals {
+			if s.Says == plan.Did && s.Work == c.work && s.Rank == 1 {
+				c.alter(&seals[i])
+			}
+		}
+		_, err := w.p.Take(seals)
+		if err = cmp.Or(err, w.p.Check([2]plan.Table{{URL: "build", Rows: 30}, {Rows: 60}})); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("got %v, want %q", err, c.want)
 		}
 	}
 }
 
-func TestARankThatStaysLateIsAwayForLongerEachTime(t *testing.T) {
-	p, table := &Progress{}, groups{{Rows: 1e6}}
-	var tried []int
-	for round := range 20 {
-		p.Attend(Attendance{Ranks: 4}, [2]Source{groups{}, table})
-		p.Deal(Order{Reads: [2]bool{skew.Probe: true}, Parts: 100, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
-		var results []plan.Result
-		for _, s := range p.Slices(skew.Probe) {
-			results = append(results, plan.Result{Done: []plan.Done{{OK: true, Count: plan.Count{Read: s.Rows(), Outcomes: plan.Outcomes{Matched: s.Rows()}}}}})
-		}
-		if results[2].Done[0].Read > 0 {
-			tried, results[2] = append(tried, round), plan.Result{Left: plan.Late}
-		}
-		_, err := p.Take(results)
-		must(t, err)
+func TestOfOverlappingSealsTheLargestCounts(t *testing.T) {
+	var seals []*Seal
+	for _, r := range []plan.Range{{From: 0, To: 2}, {From: 4, To: 6}, {From: 0, To: 5}, {From: 6, To: 7}, {From: 6, To: 7}} {
+		seals = append(seals, &Seal{Seal: plan.Seal{Units: plan.Ranges{r}}})
 	}
-	if !slices.Equal(tried, []int{0, 2, 5, 10, 19}) {
-		t.Errorf("it got rows in the rounds %v", tried)
+	if chosen, units := cover(seals, nil); !slices.Equal(chosen, []*Seal{seals[2], seals[4]}) || units.Len() != 6 {
+		t.Errorf("%d seals cover %v", len(chosen), units)
 	}
 }
 
 func TestAPassThatIsTooLongGetsFewerRowsOrElseFewerBuckets(t *testing.T) {
 	for taken, want := range map[bool][2]int{false: {50, 32}, true: {100, 8}} {
 		p := &Progress{}
-		deal := func(parts int) plan.Work {
+		next := func(parts int) plan.Work {
 			p.Attend(Attendance{Ranks: 2, Least: 2}, [2]Source{groups{}, groups{{Rows: 100}}})
-			work, _ := p.Deal(Order{Stages: stages, Shuffle: true, Reads: [2]bool{skew.Probe: true}, Parts: parts, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
+			work, _ := p.Plan(Wish{Stages: stages, Shuffle: true, Reads: [2]bool{skew.Probe: true}, Parts: parts, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
 			return work[0]
 		}
-		deal(1)
-		_, err := p.Take([]plan.Result{{Done: []plan.Done{1: {OK: taken}}}, {}})
+		var seals []Seal
+		if next(1); taken {
+			seals = []Seal{{Seal: plan.Seal{Work: 1, Units: plan.Below(place.Cut)}}}
+		}
+		_, err := p.Take(seals)
 		must(t, err)
 		p.Overran()
-		if w := deal(2); [2]int{int(w.Rows), w.Buckets.Len()} != want {
+		if w := next(2); [2]int{int(w.Rows), w.Buckets.Len()} != want {
 			t.Errorf("it has %d rows for the buckets %v, want %v", w.Rows, w.Buckets, want)
 		}
 	}
@@ -450,16 +297,16 @@ func TestAPassThatIsTooLongGetsFewerRowsOrElseFewerBuckets(t *testing.T) {
 
 // told has the next round's Reflagging done by some of two ranks, and returns it. With none, the round is too long.
 func told(t *testing.T, p *Progress, by ...int) plan.Work {
-	work, _ := p.Deal(Order{Stages: stages, Reads: [2]bool{skew.Probe: true}, Parts: 1, Morsels: func(skew.Side, split.Span) []split.Span { return nil }})
+	work, _ := p.Plan(Wish{Stages: stages, Reads: [2]bool{skew.Probe: true}, Parts: 1, Morsels: func(skew.Side, split.Span) []split.Span { return nil }})
 	if by == nil {
 		p.Overran()
 		return work[0]
 	}
-	results := make([]plan.Result, 2)
+	var seals []Seal
 	for _, rank := range by {
-		results[rank] = plan.Result{Done: []plan.Done{{OK: true}}, Flags: []plan.Flags{{}}}
+		seals = append(seals, Seal{Seal: plan.Seal{Says: plan.Flagged, Share: rank, Units: p.served(&p.Set)[rank], Heard: plan.Heard{Told: true}}})
 	}
-	_, err := p.Take(results)
+	_, err := p.Take(seals)
 	must(t, err)
 	return work[0]
 }

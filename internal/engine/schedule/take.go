@@ -55,8 +55,12 @@ func (p *Progress) Take(seals []Seal) (Taken, error) {
 		}
 	}
 	for side, pass := range r.Passes {
-		if table := &p.Tables[side]; len(pass.Morsels) > 0 {
-			table.Open, table.Rounds = &pass, table.Rounds+1
+		table := &p.Tables[side]
+		if len(r.Slices[side]) > 0 {
+			table.Rounds++
+		}
+		if len(pass.Morsels) > 0 {
+			table.Open = &pass
 			table.remove(positionsOf(pass.Morsels))
 		}
 	}
@@ -177,7 +181,6 @@ func (t *taker) takeScan() error {
 		return errors.New("the morsels that were looked up are not those that were sealed")
 	}
 	probe.Outcomes.Add(t.keep(at, chosen).Outcomes)
-	probe.Rounds++
 	probe.remove(rows)
 	return probe.cover(rows)
 }

@@ -154,11 +154,12 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	}
 	waves := 1 + min(x.firstWave, 1)
 	l := New(ctx, Config{
-		Plan: p, Work: &plan.Work{Makers: slices.Repeat([]plan.Ranges{plan.Below(ranks)}, waves)}, Sizes: &task.Sizes,
-		Morsels: slices.Repeat([]plan.Morsel{{Stay: rank}}, waves), Format: x.set.Format,
+		Plan: p, Work: &plan.Work{Rows: int64(ranks * waves)}, Sizes: &task.Sizes,
+		Format:  x.set.Format,
 		Matcher: matcher, Buckets: buckets, Asker: ask.New(r), Answerers: 2, Mark: func(plan.Mark) {},
 	})
 	l.Asker.Columns = x.columns
+	l.Begin(false, func(split.Span, Wave) {})
 	silence := x.asking.Wait
 	if x.heirsDecline {
 		silence = sync.OnceFunc(func() { time.Sleep(3 * ask.Patience) })
@@ -187,14 +188,14 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 		x.secondsWon.Add(int64(c.Won))
 	}
 	select {
-	case <-l.Heard():
+	case <-l.HeardAll():
 	case <-ctx.Done():
 	}
 	if x.flagless {
 		return ctx.Err()
 	}
 	var decided plan.Done
-	buckets.Own(buckets.Layout.Given(rank, all))[0].Decide(plan.Unpaired{}, &decided)
+	buckets.Tables(buckets.Layout.Given(rank, all))[0].Decide(plan.Unpaired{}, &decided)
 	x.matched.Add(decided.Outcomes.Matched)
 	return ctx.Err()
 }
@@ -220,7 +221,8 @@ func (x *trial) serve(ctx context.Context, l *Lookup, from int, q request) ([]by
 
 // lookUp fails unless each key comes once with each of its partners, or by itself if it has any.
 func (x *trial) lookUp(ctx context.Context, l *Lookup, keys []int64) error {
-	morsel := op.Morsel{Span: split.Span{To: int64(len(keys))}, Memory: memory.NewPool(l.Sizes.Lookup).Reserve()}
+	from := int64(l.waves*ranks + l.Asker.Rank())
+	morsel := op.Morsel{Span: split.Span{From: from, To: from + 1}, Stay: l.Asker.Rank(), Memory: memory.NewPool(l.Sizes.Lookup).Reserve()}
 	paired, err := l.Apply(ctx, morsel, rows{batchOf(keys, func(int64) int64 { return 1 })})
 	if err != nil {
 		return err

@@ -19,15 +19,9 @@ import (
 	"lockstep/locksteptest"
 )
 
-// leaving returns the join by lookup, in which every replacement leaves its rows. The first
-// workers of some ranks are killed so long into a round, or when their steps end if that is sooner.
-func leaving(job <-chan *locksteptest.Job, kills map[int][]lockstep.Rank, after time.Duration) lockstep.Program {
-	p := altered(func(o *plan.Task) {
-		o.Sizes.Matchers, o.Sizes.Message = 2, 256
-		if o.LeftoverCost > 0 {
-			o.LostLimit = 1
-		}
-	})
+// dying returns the join by lookup, in which the first workers of some ranks are killed so long into a round, or when their steps end if that is sooner.
+func dying(job <-chan *locksteptest.Job, kills map[int][]lockstep.Rank, after time.Duration) lockstep.Program {
+	p := altered(func(o *plan.Task) { o.Sizes.Matchers, o.Sizes.Message, o.LateStart = 2, 256, 1 })
 	var killed [10][10]atomic.Bool
 	running := sync.OnceValue(func() *locksteptest.Job { return <-job })
 	p.Step = func(ctx context.Context, r *lockstep.Round) error {
@@ -59,17 +53,22 @@ func (c trial) checkOrder(t *testing.T, job *locksteptest.Job) {
 	}
 }
 
+// repeatsForFlags reports whether a join whose output needs no match flags has had more rounds than it was planned with.
+func repeatsForFlags(how join.Kind, rounds int, result lockstep.Result) bool {
+	return how != join.Right && how != join.Full && strings.Count(labels(result), "probe")+strings.Count(labels(result), "join") > rounds
+}
+
 func TestOthersFinishTheRowsOfADeadWorker(t *testing.T) {
 	left, right := sortedTables()
 	for name, c := range map[string]struct {
 		rounds int
 		kills  map[int][]lockstep.Rank
 	}{
-		"one":                              {1, map[int][]lockstep.Rank{1: {2}}},
-		"two at once":                      {1, map[int][]lockstep.Rank{1: {0, 3}}},
-		"all":                              {1, map[int][]lockstep.Rank{1: {0, 1, 2, 3}}},
-		"and others in the leftover round": {1, map[int][]lockstep.Rank{1: {2}, 2: {1, 2}}},
-		"in two probe rounds of three":     {3, map[int][]lockstep.Rank{3: {1}, 5: {2}}},
+		"one":                          {1, map[int][]lockstep.Rank{1: {2}}},
+		"two at once":                  {1, map[int][]lockstep.Rank{1: {0, 3}}},
+		"all":                          {1, map[int][]lockstep.Rank{1: {0, 1, 2, 3}}},
+		"and others in the next round": {1, map[int][]lockstep.Rank{1: {2}, 2: {1, 2}}},
+		"in two probe rounds of three": {3, map[int][]lockstep.Rank{3: {1}, 5: {2}}},
 	} {
 		for _, how := range append([]join.Kind{join.Inner}, kinds...) {
 			for _, after := range []time.Duration{0, 10 * time.Millisecond, time.Minute} {
@@ -77,9 +76,9 @@ func TestOthersFinishTheRowsOfADeadWorker(t *testing.T) {
 					t.Parallel()
 					joined := trial{left: left, right: right, args: join.Args{How: how, Plan: join.PlanLookup, MinRounds: c.rounds}, options: locksteptest.Options{Ranks: 4}}
 					jobs := make(chan *locksteptest.Job, 1)
-					job := joined.start(t, leaving(jobs, c.kills, after))
+					job := joined.start(t, dying(jobs, c.kills, after))
 					jobs <- job
-					if result := joined.check(t, job); !strings.HasSuffix(labels(result), " leftover") || result.RoundsRedone > 0 {
+					if result := joined.check(t, job); result.Replacements == 0 && after == 0 || result.RoundsRedone > 0 || repeatsForFlags(how, c.rounds, result) {
 						t.Errorf("the rounds were %q, and %d were redone", labels(result), result.RoundsRedone)
 					}
 					joined.checkOrder(t, job)
@@ -122,7 +121,7 @@ func TestOthersFinishTheRowsOfAWorkerThatIsLate(t *testing.T) {
 				t.Parallel()
 				joined := trial{left: left, right: right, args: join.Args{How: how, Plan: join.PlanLookup, MinRounds: rounds}, options: locksteptest.Options{Ranks: 4}}
 				job := joined.start(t, stalling(lateIn, 2))
-				if result := joined.check(t, job); !strings.HasSuffix(labels(result), " leftover") || result.RoundsRedone+result.Replacements > 0 {
+				if result := joined.check(t, job); !strings.Contains(fmt.Sprint(result.Notes["second_copies"]), "share") || repeatsForFlags(how, rounds, result) || result.RoundsRedone+result.Replacements > 0 {
 					t.Errorf("the rounds were %q, with %d redone and %d replacements", labels(result), result.RoundsRedone, result.Replacements)
 				}
 				joined.checkOrder(t, job)
