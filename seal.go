@@ -43,7 +43,15 @@ func (r *Round) Seal(note []byte, files ...Prefix) <-chan error {
 }
 
 // Orders has the last [Order] for this worker, unless that has been received. An order may come twice.
-func (r *Round) Orders() <-chan []byte { return r.r.Orders() }
+// It is closed if the program has no Deal.
+func (r *Round) Orders() <-chan []byte {
+	if r.hasDealer {
+		return r.r.Orders()
+	}
+	none := make(chan []byte)
+	close(none)
+	return none
+}
 
 // A Seal is what a step has given to [Round.Seal].
 type Seal struct {

@@ -10,6 +10,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/planner"
 	"lockstep/join"
 	"lockstep/locksteptest"
 )
@@ -153,23 +154,19 @@ func TestAPartitionThatIsLargerThanEstimatedTakesNoMemoryThatOthersWereGiven(t *
 		args.RightWhere = "key > 0"
 		program, most := join.Program, 0.0
 		program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-			results, _ := lockstep.DecodeAll[plan.Result](s.Reports) // The planner does so too.
-			for rank, r := range results {
+			seals, _ := planner.DecodeSeals(s.Seals) // The planner does so too.
+			for _, seal := range seals {
 				var task plan.Task
 				if err := json.Unmarshal(s.Plan.Common, &task); err != nil {
 					return nil, err
 				}
 				var share plan.Share
-				if err := json.Unmarshal(s.Plan.Shares[rank], &share); err != nil {
+				if err := json.Unmarshal(s.Plan.Shares[seal.Share], &share); err != nil {
 					return nil, err
 				}
-				footprint := 0.0
-				for _, done := range r.Done {
-					if done.Footprint > 0 {
-						footprint = share.Footprint + done.Footprint
-					}
+				if seal.Footprint > 0 {
+					most = max(most, share.Footprint+seal.Footprint+float64(task.Sizes.Prefetch+task.Sizes.Lookup))
 				}
-				most = max(most, footprint+float64(task.Sizes.Prefetch+task.Sizes.Lookup))
 			}
 			return join.Program.Plan(ctx, s)
 		}

@@ -46,7 +46,13 @@ func (c trial) check(t *testing.T, job *locksteptest.Job) lockstep.Result {
 	if !slices.Equal(got, want) {
 		t.Fatalf("the %d rows are not the %d of the join", len(got), len(want))
 	}
-	if noted := fmt.Sprint(result.Notes["unmatched_rows"]); noted != fmt.Sprintf("map[left:%d right:%d]", unmatched[0], unmatched[1]) {
+	counts := map[string]any{"left": unmatched[0], "right": unmatched[1]}
+	if build := fmt.Sprint(result.Notes["build_side"]); result.Notes["flags_lost"] != nil {
+		if counts[build] = nil; c.args.How == join.Full || string(c.args.How) == build {
+			t.Errorf("a %s join that holds the %s table has given up its match flags", c.args.How, build)
+		}
+	}
+	if noted := fmt.Sprint(result.Notes["unmatched_rows"]); noted != fmt.Sprint(counts) {
 		t.Errorf("the rows with no partner are %v, not %s", unmatched, noted)
 	}
 	if mismatches := result.Notes["mismatches"]; mismatches != nil {

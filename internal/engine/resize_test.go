@@ -17,7 +17,7 @@ import (
 
 // In the round before the interruption one rank comes too late, so the new ranks inherit its rows, its buckets and its lost flags too.
 func TestAJoinIsResumedWithAnotherNumberOfWorkers(t *testing.T) {
-	const lostLimit = 200 * time.Millisecond
+	const lateStart = 200 * time.Millisecond
 	kinds := []join.Kind{join.Full, join.Semi, join.Right, join.Anti, join.Left}
 	for p, by := range plans {
 		for stop := 1; stop <= 4; stop++ {
@@ -29,12 +29,12 @@ func TestAJoinIsResumedWithAnotherNumberOfWorkers(t *testing.T) {
 					c.options.Out, c.options.Ranks = t.TempDir(), 4
 					c.args.Left, c.args.Right, c.args.On = c.left.write(t), c.right.write(t), []string{"key"}
 					c.options.Args, _ = json.Marshal(c.args)
-					first := altered(func(task *plan.Task) { task.LostLimit = lostLimit })
+					first := altered(func(task *plan.Task) { task.LateStart = lateStart })
 					first.Step = func(ctx context.Context, r *lockstep.Round) error {
 						if r.Number() == stop {
 							return lockstep.Fatal(errors.New("interrupted"))
 						} else if r.Number() == stop-1 && r.Rank() == 1 {
-							time.Sleep(4 * lostLimit)
+							time.Sleep(4 * lateStart)
 						}
 						return join.Program.Step(ctx, r)
 					}

@@ -32,7 +32,10 @@ func (o *orders) follow(ctx context.Context, from <-chan []byte) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case data := <-from:
+		case data, ok := <-from:
+			if !ok {
+				return lockstep.Fatal(errors.New("a program that has the Step of a join or a query needs its Deal too"))
+			}
 			next = plan.Orders{}
 			if err := exactjson.Unmarshal(data, &next); err != nil {
 				return lockstep.Fatal(err)

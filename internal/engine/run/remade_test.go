@@ -196,7 +196,7 @@ func TestAMorselThatIsMadeAgainWithOtherMemoryCoresAndBatchesIsTheSame(t *testin
 				}
 				return round, nil
 			}
-			program := lockstep.Program{Name: "sql", Plan: next, Step: Step, Elastic: true}
+			program := lockstep.Program{Name: "sql", Plan: next, Deal: planner.Deal, Step: Step, Elastic: true}
 			if _, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 5, Memory: 512 * plan.MiB, Args: args.Encode()}).Wait(); err != nil {
 				t.Error(err)
 			}

@@ -63,7 +63,7 @@ type Choice struct {
 // Chosen returns rows of a set by themselves, as a plan.Load with Only gives them, in batches of about
 // so many bytes. The schema has the partners' columns. Several consumers get them in no order.
 func Chosen(schema *columnar.Schema, batchBytes int, choices ...Choice) op.Rows {
-	c := &chosen{matcher: &Matcher{schema: schema, batchBytes: batchBytes}}
+	c := &chosen{matcher: &Matcher{schema: schema, batchBytes: batchBytes, joiners: new(op.Spares[joiner])}}
 	for _, all := range choices {
 		for keys := range slices.Chunk(all.Keys, plan.ChunkRows) {
 			c.chunks = append(c.chunks, Choice{all.Partners, keys})
