@@ -41,7 +41,7 @@ func TestRowsWhoseAnswersNeverFitAreShuffled(t *testing.T) {
 	}
 	for _, c.args.How = range []join.Kind{join.Inner, join.Full} {
 		result := c.check(t, c.start(t, altered(func(o *plan.Task) { o.Sizes.Lookup, o.Sizes.Message = 64*kib, kib })))
-		if labels(result) != "sample join leftover leftover leftover" || result.Notes["plan"] != string(join.PlanShuffle) {
+		if labels(result) != "sample join probe probe probe" || result.Notes["plan"] != string(join.PlanShuffle) {
 			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 		}
 	}
@@ -50,7 +50,7 @@ func TestRowsWhoseAnswersNeverFitAreShuffled(t *testing.T) {
 func TestALookupKeepsTheOrderIfSmallerWavesFit(t *testing.T) {
 	c := trial{left: rowsOf(60_000, unique), right: rowsOf(900, func(row int) int { return 66 * row }), args: join.Args{Plan: join.PlanLookup}, options: locksteptest.Options{Ranks: 2}}
 	job := c.start(t, altered(func(o *plan.Task) { o.Sizes.Lookup = 128 * kib }))
-	if result := c.check(t, job); labels(result) != "join leftover" || result.Notes["plan"] != string(join.PlanLookup) {
+	if result := c.check(t, job); labels(result) != "join probe" || result.Notes["plan"] != string(join.PlanLookup) {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 	c.checkOrder(t, job)
@@ -63,7 +63,7 @@ func TestAKeyThatNoRankCouldHoldIsShuffledAtOnce(t *testing.T) {
 	}
 	c.left.padBytes, c.right.padBytes = func(int) int { return 1000 }, sometimes(100, 20*kib, func(int) int { return 0 })
 	result := c.check(t, c.start(t, altered(func(o *plan.Task) { o.Sizes.Lookup = mib })))
-	if labels(result) != "join leftover" || result.Notes["plan"] != string(join.PlanShuffle) {
+	if labels(result) != "join probe" || result.Notes["plan"] != string(join.PlanShuffle) {
 		t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 	}
 }
@@ -77,7 +77,7 @@ func TestAnOwnerThatRefusesARequestStillKnowsWhichRowsHaveAPartner(t *testing.T)
 		}
 		c.left.padBytes, c.right.padBytes = func(int) int { return 1000 }, sometimes(100, 40*kib, func(int) int { return 0 })
 		result := c.check(t, c.start(t, altered(func(o *plan.Task) { o.Sizes.Lookup, o.Sizes.Message = 2*mib, kib })))
-		if labels(result) != "join leftover" || result.Notes["plan"] != string(join.PlanShuffle) {
+		if labels(result) != "join probe" || result.Notes["plan"] != string(join.PlanShuffle) {
 			t.Errorf("the rounds were %q, and the notes %v", labels(result), result.Notes)
 		}
 	}
@@ -92,7 +92,7 @@ func TestRowsWhoseKeysDoNotFitAreLeftToALaterRound(t *testing.T) {
 				o.Sizes.Lookup = kib
 			}
 		})))
-		if labels(result) != "join leftover" {
+		if labels(result) != "join probe" {
 			t.Errorf("with the %s exchange, the rounds were %q", exchange, labels(result))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/planner"
 	"lockstep/join"
 	"lockstep/locksteptest"
 )
@@ -212,13 +213,11 @@ func TestAStepThatIsGivenUpLeavesTheFilesOfThoseBeforeIt(t *testing.T) {
 	}
 }
 
-func TestAnOwnerThatIsAskedForTooManyBytesIsAskedForFewer(t *testing.T) {
+func TestAnOwnerThatIsAskedForTooManyBytesAnswersThemInTurn(t *testing.T) {
 	c := trial{left: rowsOf(80_000, unique), right: rowsOf(100, unique), args: join.Args{Plan: join.PlanLookup}, options: locksteptest.Options{Ranks: 2, Memory: mib}}
 	c.check(t, c.start(t, misled())) // Each asker has only one request under way.
 	c.options.Exchange = lockstep.ExchangeStore
-	if result := c.check(t, c.start(t, misled())); !strings.HasPrefix(labels(result), "join leftover") {
-		t.Errorf("the rounds were %q", labels(result))
-	}
+	c.check(t, c.start(t, misled()))
 }
 
 func TestAKillInARoundThatIsGivenUpCostsOnlyThatRanksWork(t *testing.T) {
@@ -244,13 +243,18 @@ func TestAHeavyKeyIsSpilledAlsoIfItsRankMissedTheBuild(t *testing.T) {
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		switch s.Round {
 		case 2:
-			s.Reports[1] = nil
+			seals, _ := planner.DecodeSeals(s.Seals) // The planner does so too.
+			for i, seal := range seals {
+				if seal.Share == 1 {
+					s.Seals[i].Note, s.Seals[i].Rows = []byte(`{"Says": "dropped"}`), 0
+				}
+			}
 		case 3:
 			s.Reports[0] = lockstep.Encode(plan.Result{Overflow: plan.Overflow{Footprint: gib, Memory: gib}})
 		}
 		return join.Program.Plan(ctx, s)
 	}
-	if result := c.check(t, c.start(t, program)); !strings.HasPrefix(labels(result), "sample join leftover spill") {
+	if result := c.check(t, c.start(t, program)); !strings.HasPrefix(labels(result), "sample join probe spill") {
 		t.Errorf("the rounds were %q", labels(result))
 	}
 }

@@ -31,12 +31,14 @@ const (
 	begin    = "internal/location/begin.go"
 	publish  = "internal/location/publish.go"
 	location = "./internal/location"
-	deal     = "internal/engine/schedule/deal.go"
+	deal     = "internal/engine/schedule/round.go"
+	hearing  = "internal/engine/op/lookup/hearing.go"
+	batch    = "internal/engine/run/batch.go"
 	take     = "internal/engine/schedule/take.go"
 	schedule = "./internal/engine/schedule"
 	fill     = "internal/engine/run/fill.go"
 	running  = "./internal/engine/run -run TestLostFlags|MadeAgain|OpenPass"
-	leftover = "./internal/engine -run TestOthersFinish|TestMatchFlags"
+	dealt    = "./internal/engine -run TestOthersFinish|TestMatchFlags"
 	api      = "-C test ./api"
 	admit    = "internal/exchange/machine.go"
 	flags    = "internal/engine/bucket/flags.go"
@@ -68,13 +70,18 @@ var mutants = []mutant{
 	{1, "take a batch twice", "internal/exchange/receiver.go", "case d.Seq < s.accepted:", "case false:", machines},
 	{1, "leave out a file that was not closed", "internal/worker/checkpoint.go", `err = errors.New("the step left an output file open")`, "", api},
 	{1, "commit without covering the input", "internal/engine/planner/steps.go", "p.mustRead() && err != nil", "false && err != nil", "./internal/engine/planner"},
-	{1, "count a morsel twice", take, "probe.Outcomes.Add(d.Outcomes)", "probe.Outcomes.Add(d.Outcomes)\nif rank == 0 && !probe.Leftover { probe.leave(slice) }", schedule},
+	{1, "count a morsel twice", take, "	probe.remove(rows)\n", "", schedule},
+	{1, "keep seals that overlap", "internal/engine/schedule/cover.go", "if !units.Meets(s.Units) {", "if !units.Covers(s.Units) {", schedule},
+	{1, "count rows that were built and not saved", take, "len(s.Where) > 0 || !needed.Meets(s.Units)", "len(s.Where) > 0 || needed != nil", schedule},
+	{1, "go on with a file after a dealt morsel", batch, "return b.own && b.wantsAny(o, task+1)", "return b.wantsAny(o, task+1)", dealt},
+	{1, "hear a morsel without the one whose keys it leaves out", hearing, "if q.Before.Rows() > 0 && !r.morsels[q.Before] {", "if false {", "./internal/engine/op/lookup"},
+	{1, "decide a copy without its saved flags", "internal/engine/bucket/server.go", "return s.loadFlags(ctx, h, share)", "return s.loadFlags(ctx, h, &plan.Share{Saved: share.Saved})", dealt},
 	{1, "give a bucket a pass twice", deal, "work.ID, work.Buckets = pass.ID, pass.Lacking", "work.ID, work.Buckets = pass.ID, plan.Below(d.Set.Buckets)", schedule},
-	{1, "take keys that were not heard for heard", serve, "if l.hearing.lacking[asker] > 0 {", "if false {", leftover},
-	{1, "lose the match flags of a dead server", take, "set.lack(lost, t.scanned)", "", schedule},
-	{1, "lose the match flags that a second server set", take, "if t.anyScanned(f.Unheard) {", "if false {", schedule},
-	{1, "lose the saved match flags", flags, "t.Matched.Set(numbers...)", "", leftover},
-	{1, "set match flags that were not saved", flags, "flags[bucket][bit/8]>>(bit%8)&1 != 0", "flags[bucket][bit/8] != 0", leftover},
+	{1, "take keys that were not heard for heard", hearing, "return positions, h.lacking == 0", "return plan.Below(1 << 40), true", dealt},
+	{1, "lose the match flags of a dead server", take, "set.lack(set.Undecided.Without(flagged), t.scanned)", "", schedule},
+	{1, "lose the match flags that a second server set", take, "; len(lacks) > 0 {", "; false {", schedule},
+	{1, "lose the saved match flags", flags, "t.Matched.Set(numbers...)", "", dealt},
+	{1, "set match flags that were not saved", flags, "flags[bucket][bit/8]>>(bit%8)&1 != 0", "flags[bucket][bit/8] != 0", dealt},
 	{1, "tell the keys of another morsel", fill, "Keys: asked[m.Span]", otherKeys, running},
 	{1, "end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", running},
 	{1, "send one row twice and another not at all", sorter, "s.outbox.rows.Add(b, rows, s.to)",
@@ -93,8 +100,6 @@ var mutants = []mutant{
 	{1, "drawn: drop the last key of each part of a page that is asked again", stream, marshalPart, dropLast + marshalPart, drawn},
 	{1, "lookup: swap two keys' numbers in a merged request", "internal/engine/op/lookup/lookup.go", "\t\ts, q := streams[i], questions[i]\n",
 		"s, q := streams[i], questions[i]\nif n := q.numbers; len(n) > 2 { n[1], n[2] = n[2], n[1] }\n", asking},
-	{1, "drawn: swap two keys' numbers on their way through the store", "internal/engine/op/lookup/store.go", "\t\t\ts.sent, x.open[s.Owner] =",
-		"if n := q.numbers; len(n) > 1 { n[0], n[1] = n[1], n[0] }\ns.sent, x.open[s.Owner] =", drawn},
 	{1, "drawn: tell the keys of another morsel", fill, "Keys: asked[m.Span]", otherKeys, manyDrawn},
 	{1, "drawn: end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", manyDrawn},
 	{1, "drawn: lose one saved flag", flags, "t.Matched.Set(numbers...)", "t.Matched.Set(numbers[min(len(numbers), 1):]...)", drawn},

@@ -24,8 +24,9 @@ func Deal(s *lockstep.Saved) (lockstep.Dealer, error) {
 		return nil, nil
 	}
 	terms := schedule.Terms{
-		Life:   s.Lifetime,
-		Divide: p.Sides[skew.Probe].divide,
+		Life:    s.Lifetime,
+		IsRigid: p.Sides[skew.Probe].beginsInSequential,
+		Divide:  p.Sides[skew.Probe].divide,
 		Pieces: func(morsel split.Span) []plan.Piece {
 			return p.piecesOf(skew.Probe, morsel, &p.Progress.Planned.Sizes, plan.Scanning)
 		},
@@ -38,7 +39,16 @@ func Deal(s *lockstep.Saved) (lockstep.Dealer, error) {
 
 // divide cuts rows that are dealt.
 func (t *sideTable) divide(rows split.Span, n int) []split.Span {
+	if t.beginsInSequential(split.Span{From: rows.To - 1, To: rows.To}) {
+		n = 1
+	}
 	return t.Offsets().Divide(rows, n, schedule.NearestEdge)
+}
+
+// beginsInSequential reports whether some rows begin in the middle of a file that can only be read from its start.
+func (t *sideTable) beginsInSequential(rows split.Span) bool {
+	first := t.table.Catalog.pieces(split.Span{From: rows.From, To: rows.From + 1})[0]
+	return first.Text.Sequential() && first.From > first.Base
 }
 
 // DealerOf returns the dealer of the round that p has last planned.

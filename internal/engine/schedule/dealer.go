@@ -35,6 +35,8 @@ type Terms struct {
 	// Divide cuts some positions of the Scanning into at most so many spans, and Pieces says how to read one.
 	Divide func(s split.Span, n int) []split.Span
 	Pieces func(s split.Span) []plan.Piece
+	// IsRigid, if not nil, reports whether only a worker that has read the rows before a span can read it quickly.
+	IsRigid func(s split.Span) bool
 	// Life is a worker's, and MaxRows the most that the round may write. Either may be zero.
 	Life    time.Duration
 	MaxRows int64

@@ -366,7 +366,9 @@ func (r *rowDealer) deal() {
 		return
 	}
 	soonest := slices.MinFunc(o.takers, func(a, b *worker) int { return cmp.Compare(a.free, b.free) }).free
-	o.late = slices.DeleteFunc(o.late, func(s *slice) bool { return !isSooner(soonest+dealLatency.Seconds(), s.eta) })
+	o.late = slices.DeleteFunc(o.late, func(s *slice) bool {
+		return !isSooner(soonest+dealLatency.Seconds(), s.eta) || r.IsRigid != nil && s.eta < max(RoundTime, r.now).Seconds() && r.IsRigid(s.Span)
+	})
 	slices.SortFunc(o.late, func(a, b *slice) int { return cmp.Or(cmp.Compare(b.eta, a.eta), cmp.Compare(b.From, a.From)) })
 	misses, each := 0, len(o.takers)/max(len(o.late), 1)
 	for _, s := range o.late {

@@ -58,7 +58,7 @@ func (c *Copies) Totals() (lines []string) {
 		lines = append(lines, fmt.Sprintf("%s also went to a second rank (%s), which won %s", Count(c.Asked, "request"), Bytes(c.Bytes), humanize.Comma(c.Won)))
 	}
 	if left := c.left(); left != "" {
-		lines = append(lines, "the work of "+left+" was given out again in a later round")
+		lines = append(lines, "the work of "+left+" was given to other ranks")
 	}
 	return lines
 }
@@ -129,7 +129,7 @@ func (c Copy) Reason() string {
 func (c Copy) Outcome() string {
 	switch {
 	case c.Asked == 0:
-		return "given out again in a later round"
+		return "given to other ranks"
 	case c.Won == 0:
 		return "no second rank won"
 	case len(c.Winners) == 0: // Each answered a part.

@@ -30,7 +30,7 @@ func TestTheSummarySaysWhatWasDoneTwiceAndWhoWasMissing(t *testing.T) {
 	const want = `
   missing   rank 3 had no worker in round 2; at the fewest, 3 of 4 workers finished a round
   twice     9 requests also went to a second rank (2.0 MB), which won 7
-            the work of 1,200 rows and 16 buckets was given out again in a later round
+            the work of 1,200 rows and 16 buckets was given to other ranks
   why       later than the others: ranks 0 and 2, in rounds 1 and 2
             lost its worker: rank 3, in round 1
             had no worker: rank 3, in round 2
