@@ -28,7 +28,7 @@ type Leg struct {
 }
 
 // mostAhead bounds the morsels that wait for a leg or the sink, if they reserve too little for memory to do that.
-const mostAhead = 2
+const mostAhead = 3
 
 // Run takes morsels until there are no more. morsels must not wait. While the sink takes
 // one, the next are opened and looked up, which keeps the link busy both ways. After an error,

@@ -230,7 +230,7 @@ func (w *world) deal(task *plan.Task) []plan.Share {
 		}
 		if work.Action == plan.Filling {
 			planned.Passes[skew.Build] = schedule.Pass{Morsels: morsels, Lacking: allBuckets}
-		} else {
+		} else if work.Action == plan.Scanning {
 			planned.Scanned, planned.Slices[skew.Probe], w.scanned = morsels, slice, piece
 		}
 	}
