@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"compress/gzip"
+	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -15,7 +18,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Leaving is a rank of a join that left its work to a later round.
+// Leaving is a rank of a join some of whose share was done by others, or left to a later round.
 type Leaving struct {
 	Round, Rank int
 	Reason      string
@@ -46,7 +49,10 @@ type task struct {
 	// Each step of a job has an Epoch of its own, and so has each try at one.
 	Epoch    int
 	Position int64
-	Work     []struct{ Action string }
+	Work     []struct {
+		Action  string
+		Buckets units
+	}
 }
 
 type stage struct {
@@ -90,16 +96,25 @@ func (s share) pieces(work int) (all []piece) {
 }
 
 // rowsOf returns the rows that some shares have of one work.
-func rowsOf(work int, shares ...share) []span { return merged(runsOf(work, shares...)) }
-
-// runsOf has them in the order in which they are read. A sorted table's file ends where that order jumps.
-func runsOf(work int, shares ...share) (rows []span) {
+func rowsOf(work int, shares ...share) (rows []span) {
 	for _, s := range shares {
 		for _, p := range s.pieces(work) {
 			rows = append(rows, p.span)
 		}
 	}
-	return joined(rows)
+	return merged(rows)
+}
+
+// within returns the parts of some spans that others have too.
+func within(spans, others []span) (both []span) {
+	for _, a := range spans {
+		for _, b := range others {
+			if s := (span{max(a.From, b.From), min(a.To, b.To)}); s.From < s.To {
+				both = append(both, s)
+			}
+		}
+	}
+	return both
 }
 
 func countOf(rows []span) (n int64) {
@@ -111,36 +126,43 @@ func countOf(rows []span) (n int64) {
 
 // result is what a join's rank reports of a round.
 type result struct {
-	Done             []done // by work
-	Left             string
-	Refused, Swamped bool
-	Scattered        bool
-	Overflow         struct{ Footprint float64 }
+	Left               string
+	Refused, Scattered bool
+	Overflow           struct{ Footprint float64 }
 }
 
 // voids reports whether nothing of its round counts.
 func (r result) voids() bool { return r.Overflow.Footprint > 0 || r.Scattered }
 
-func (r result) written() (rows int64) {
-	for _, d := range r.Done {
-		if d.OK {
-			rows += d.Written
-		}
-	}
-	return rows
-}
-
+// done is the note of a seal: some rows or buckets of a share, and what a work has made of them.
 type done struct {
-	OK                            bool
+	Says        string
+	Work, Share int
+	Units       units
+
 	Read, Sent, Received, Written int64
 	Outcomes                      struct{ Matched, Unmatched, Rejected int64 }
 }
 
 func (d done) decided() int64 { return d.Outcomes.Matched + d.Outcomes.Unmatched + d.Outcomes.Rejected }
 
+// units are stored as the distance from each edge to the next.
+type units []span
+
+func (u *units) UnmarshalText(text []byte) error {
+	data, err := base64.RawStdEncoding.AppendDecode(nil, text)
+	for in, end := bytes.NewReader(data), int64(0); in.Len() > 0 && err == nil; {
+		gap, gapErr := binary.ReadUvarint(in)
+		length, lengthErr := binary.ReadUvarint(in)
+		s := span{end + int64(gap), end + int64(gap+length)}
+		*u, end, err = append(*u, s), s.To, errors.Join(gapErr, lengthErr)
+	}
+	return err
+}
+
 // A pass is probe rows that are shuffled together. Its buckets may be joined in different rounds, so its sums are over all of those.
 type pass struct {
-	rows                          []span
+	rows, buckets                 []span
 	read, decided, sent, received int64
 }
 
@@ -151,6 +173,9 @@ type coverage struct {
 	// numbered has them by the action that did them, and by its numbers.
 	numbered map[string][]span
 	passes   map[string]*pass // by their rows
+	// placed has the numbers of the rows that any plan has put in a file, and decided the buckets whose rows were found to have a partner or none.
+	placed  map[place][]span
+	decided []span
 	// spooled has the rows of earlier steps that were given out, on any side. written counts those that its sink took.
 	spooled map[string][]span
 	written int64
@@ -160,13 +185,32 @@ type coverage struct {
 	// kept and discarded count its files. short says that a rank lacked memory in the last round, and void that this undid the round.
 	kept, discarded int
 	short, void     bool
+	// unplaced says that it was resumed on fewer ranks, so that rows may have been dealt which no plan has put in a file.
+	unplaced bool
+	ranks    int
 }
 
-func (c *coverage) add(action string, work int, shares ...share) {
+// A place is a file, and the number of its first row.
+type place struct {
+	url  string
+	base int64
+}
+
+// add notes that an action has done some rows. They may be of no rank's share in this round, but were in an earlier one.
+func (c *coverage) add(action string, rows []span) {
+	c.numbered[action] = append(c.numbered[action], rows...)
+	for file, spans := range c.placed {
+		for _, s := range within(rows, spans) {
+			c.done[file.url] = append(c.done[file.url], span{s.From - file.base, s.To - file.base})
+		}
+	}
+}
+
+func (c *coverage) locate(work int, shares []share) {
 	for _, s := range shares {
 		for _, p := range s.pieces(work) {
-			c.done[p.URL] = append(c.done[p.URL], p.inFile())
-			c.numbered[action] = append(c.numbered[action], p.span)
+			at := place{p.URL, p.Base}
+			c.placed[at] = union(append(c.placed[at], p.span))
 		}
 	}
 }
@@ -208,7 +252,7 @@ func (j *judge) checkCoverage() {
 			j.require(Coverage, json.Unmarshal(text, &j.shares[round][rank]) == nil, "rank %d's share of round %d cannot be read", rank, round)
 		}
 		if len(epochs) == 0 || epochs[len(epochs)-1].task.Epoch != t.Epoch {
-			epochs = append(epochs, &coverage{done: map[string][]span{}, numbered: map[string][]span{}, spooled: map[string][]span{}, passes: map[string]*pass{}, task: t})
+			epochs = append(epochs, &coverage{done: map[string][]span{}, numbered: map[string][]span{}, spooled: map[string][]span{}, passes: map[string]*pass{}, placed: map[place][]span{}, task: t})
 		}
 		if c := epochs[len(epochs)-1]; round <= j.Saved && j.checkRound(round, &t, c) {
 			c.all.To = t.Query.Tables[1].Rows
@@ -223,7 +267,10 @@ func (j *judge) checkWhole(c *coverage) {
 	for _, p := range c.passes {
 		rows := countOf(p.rows)
 		j.require(Coverage, p.read == rows && (p.decided == rows || !c.task.decidesAll()) && p.sent == p.received, "the job is committed with a shuffle that does not add up: %+v", *p)
+		j.checkOnce(p.buckets, math.MaxInt64, "a shuffle's buckets")
 	}
+	j.checkOnce(c.decided, math.MaxInt64, "the buckets that were decided")
+	var located int64
 	for file, spans := range c.done {
 		rows, known := j.InputRows[file]
 		if !known {
@@ -231,7 +278,9 @@ func (j *judge) checkWhole(c *coverage) {
 			rows = math.MaxInt64
 		}
 		j.checkOnce(spans, rows, file)
+		located += countOf(spans)
 	}
+	j.require(Coverage, located == c.count() || c.unplaced, "the job is committed with %d probe rows done, which are %d rows of files", c.count(), located)
 	for action, spans := range c.numbered {
 		j.checkOnce(spans, c.all.To, "the probe table, by a "+action)
 	}
@@ -264,11 +313,13 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 		}
 	}
 	c.addSpooled(t, shares)
+	c.unplaced, c.ranks = c.unplaced || len(shares) < c.ranks, len(shares)
 	c.void = slices.ContainsFunc(results, result.voids)
-	c.short = c.void || slices.ContainsFunc(results, func(r result) bool { return r.Refused || r.Swamped || r.Left == "no room" })
+	c.short = c.void || slices.ContainsFunc(results, func(r result) bool { return r.Refused || r.Left == "no room" })
 	for i, w := range t.Work {
-		probes = probes || w.Action == "scan" && rowsOf(i, shares...) != nil || w.Action == "load" && rowsOf(i-1, shares...) != nil
+		probes = probes || w.Action == "scan" || w.Action == "load" && rowsOf(i-1, shares...) != nil
 		if w.Action == "scan" || i+1 < len(t.Work) && t.Work[i+1].Action == "load" && t.Query.Tables[1].Rows > 0 {
+			c.locate(i, shares)
 			for _, s := range rowsOf(i, shares...) {
 				j.require(Coverage, s.From >= 0 && s.To <= t.Query.Tables[1].Rows, "round %d gives out the probe rows %v, of %d", round, s, t.Query.Tables[1].Rows)
 			}
@@ -279,14 +330,38 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 	}
 	if c.void {
 		for rank, saved := range checkpoints {
-			j.require(Coverage, j.kept(saved) == nil, "round %d was given up, and has a file of rank %d", round, rank)
+			j.require(Coverage, j.kept(saved) == nil && saved.Seals == nil, "round %d was given up, and has work of rank %d", round, rank)
 		}
 		return probes
 	}
+	moved := map[int]bool{}
+	for rank, saved := range checkpoints {
+		c.discarded += len(saved.Files) - len(j.kept(saved))
+		var own []span
+		for _, s := range saved.Seals {
+			var d done
+			if !j.require(Coverage, json.Unmarshal(s.Note, &d) == nil && d.Says == "" && d.Work >= 0 && d.Work < len(t.Work), "rank %d's seal %s of round %d is of no work", rank, s.Note, round) {
+				continue
+			}
+			j.checkDone(round, t, d, c)
+			j.checkFiles(saved, s, d, t)
+			if d.Share != rank {
+				moved[d.Share] = true
+			} else if t.Work[d.Work].Action == "scan" {
+				own = append(own, d.Units...)
+			}
+		}
+		for i, w := range t.Work {
+			moved[rank] = moved[rank] || w.Action == "scan" && countOf(own) < countOf(rowsOf(i, shares[rank]))
+		}
+		for _, f := range saved.unsealed().Files {
+			j.require(Coverage, f.Rows == 0 && len(t.Work) == 1 && t.Work[0].Action == "finish", "no seal accounts for %s", f.Key)
+		}
+	}
 	for rank, r := range results {
-		files := checkpoints[rank].Files
-		c.discarded, c.written = c.discarded+len(files)-len(j.kept(checkpoints[rank])), c.written+r.written()
-		j.checkFiles(Leaving{round, rank, r.Left}, files, r, j.checkDone(round, rank, t, r, c), t)
+		if moved[rank] || r.Left != "" {
+			j.Left = append(j.Left, Leaving{round, rank, cmp.Or(r.Left, "late")})
+		}
 	}
 	return probes
 }
@@ -301,44 +376,52 @@ func (j *judge) kept(c checkpoint) (files []stagedFile) {
 	return files
 }
 
-// checkDone adds a rank's result to c. It returns the probe rows that the rank has looked up, which must be all that it was given or none.
-func (j *judge) checkDone(round, rank int, t *task, r result, c *coverage) (scanned []span) {
-	for i, d := range r.Done[:min(len(r.Done), len(t.Work))] {
-		switch action := t.Work[i].Action; {
-		case d.OK && action == "scan":
-			scanned = runsOf(i, j.shares[round][rank])
-			j.require(Coverage, d.Read == countOf(scanned) && (d.decided() == d.Read || !t.decidesAll()), "rank %d was given the rows %v in round %d, and did %+v", rank, scanned, round, d)
-			c.add(action, i, j.shares[round][rank])
-		case d.OK && action == "load":
-			rows := rowsOf(i-1, j.shares[round]...)
-			if c.passes[fmt.Sprint(rows)] == nil {
-				c.add(action, i-1, j.shares[round]...)
-			}
-			p := cmp.Or(c.passes[fmt.Sprint(rows)], &pass{rows: rows})
-			c.passes[fmt.Sprint(rows)] = &pass{rows, p.read + d.Read, p.decided + d.decided(), p.sent + d.Sent, p.received + d.Received}
+// checkDone adds a seal that counts to c.
+func (j *judge) checkDone(round int, t *task, d done, c *coverage) {
+	w, shares := t.Work[d.Work], j.shares[round]
+	c.written += d.Written
+	given := []span(w.Buckets)
+	switch w.Action {
+	case "scan":
+		j.require(Coverage, d.Read == countOf(d.Units) && (d.decided() == d.Read || !t.decidesAll()), "round %d has the seal %+v", round, d)
+		if given = d.Units; d.Share < len(shares) {
+			given = rowsOf(d.Work, shares[d.Share])
 		}
+		c.add(w.Action, d.Units)
+	case "load":
+		rows := rowsOf(d.Work-1, shares...)
+		if c.passes[fmt.Sprint(rows)] == nil {
+			c.add(w.Action, rows)
+		}
+		p := cmp.Or(c.passes[fmt.Sprint(rows)], &pass{rows: rows})
+		c.passes[fmt.Sprint(rows)] = &pass{rows, append(p.buckets, d.Units...), p.read + d.Read, p.decided + d.decided(), p.sent + d.Sent, p.received + d.Received}
+	case "decide":
+		c.decided = append(c.decided, d.Units...)
 	}
-	return scanned
+	j.require(Coverage, countOf(within(d.Units, given)) == countOf(d.Units), "round %d gives out %v, and has the seal %+v", round, given, d)
 }
 
-// checkFiles requires that a rank's files be those of the work that it has done, and of none that it has left.
+// checkFiles requires that a seal's files have the rows that it reports, and are in their place.
 // A file past the end of the probe table has build rows only, and is placed by their bucket.
-func (j *judge) checkFiles(at Leaving, files []stagedFile, r result, scanned []span, t *task) {
+func (j *judge) checkFiles(c checkpoint, s seal, d done, t *task) {
 	var written, reported int64
-	for _, f := range files {
+	for _, f := range c.Files {
+		if !slices.Contains(s.Files, f.Key) {
+			continue
+		}
 		written += f.Rows
 		if m := position.FindStringSubmatch(f.Key); m != nil && f.Rows > 0 {
 			first, _ := strconv.ParseInt(m[1], 10, 64)
 			first -= t.Position
-			bucket := first - t.Query.Tables[1].Rows
-			j.require(Coverage, bucket == 0 || bucket > 0 && len(t.Query.Sets) > 0 && bucket < t.Query.Sets[0].Buckets || slices.ContainsFunc(scanned, func(s span) bool { return s.From == first }), "%s is of the rows %v", f.Key, scanned)
+			bucket, fits := first-t.Query.Tables[1].Rows, len(d.Units) == 1 && d.Units[0].From == first
+			if t.Work[d.Work].Action != "scan" {
+				fits = bucket == 0 || bucket > 0 && len(t.Query.Sets) > 0 && bucket < t.Query.Sets[0].Buckets
+			}
+			j.require(Coverage, fits, "%s is of the seal %+v", f.Key, d)
 		}
 	}
 	if !t.spools() {
-		reported = r.written()
+		reported = d.Written
 	}
-	j.require(Coverage, written == reported, "rank %d reports %d rows in round %d, and its files have %d", at.Rank, reported, at.Round, written)
-	if r.Left != "" {
-		j.Left = append(j.Left, at)
-	}
+	j.require(Coverage, written == reported, "the files %v have %d rows, and their seal %+v", s.Files, written, d)
 }

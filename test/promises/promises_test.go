@@ -88,14 +88,22 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"failure without a reason", Outcome, func(s *fakeRecord) { s.event("ended").Detail = []byte(`{"status": "failed"}`) }},
 		{"a batch lost", Conservation, func(s *fakeRecord) { s.rewrite(2, `"Digest":"8"`, `"Digest":"9"`) }},
 		{"a byte lost", Conservation, func(s *fakeRecord) { s.rewrite(2, `"Bytes":10,"Digest":"8"}`, `"Bytes":9,"Digest":"8"}`) }},
-		{"the file of a rank that left its rows", Coverage, func(s *fakeRecord) {
-			s.report(lastSave, 1, strings.Replace(reportOf(1), "true", "false", 1))
-		}},
+		{"a file without its seal", Coverage, func(s *fakeRecord) { s.rewrite(lastSave, `"seals"`, `"dropped"`) }},
+		{"a seal without its file", Coverage, func(s *fakeRecord) { s.rewrite(lastSave, `"files"`, `"dropped"`) }},
 		{"rows that are left and never done", Coverage, func(s *fakeRecord) {
-			s.report(lastSave, 1, `{"Left": "late"}`)
-			s.rewrite(lastSave, `"files"`, `"kept"`)
 			s.rewrite(lastSave, `"files"`, `"dropped"`)
-			s.rewrite(lastSave, `"kept"`, `"files"`)
+			s.rewrite(lastSave, `"seals"`, `"dropped"`)
+		}},
+		{"two seals that overlap", Coverage, func(s *fakeRecord) {
+			s.note(lastSave, 0, unitsOf(0, 5), unitsOf(0, 6), `"Read": 5`, `"Read": 6`, `"Matched": 5`, `"Matched": 6`)
+		}},
+		{"a seal of rows that its share lacks", Coverage, func(s *fakeRecord) { s.note(lastSave, 0, `"Share": 0`, `"Share": 1`) }},
+		{"a seal that is only a hint", Coverage, func(s *fakeRecord) { s.note(lastSave, 0, `"Share"`, `"Says": "weighed", "Share"`) }},
+		{"a seal of more rows than its prefix has", Coverage, func(s *fakeRecord) { s.note(lastSave, 0, `"Written": 5`, `"Written": 6`) }},
+		{"buckets that are joined twice", Coverage, func(s *fakeRecord) { s.shuffle(lastSave, 5, unitsOf(5, 5), unitsOf(4, 5)) }},
+		{"a prefix that was never sealed", Durability, func(s *fakeRecord) { s.event("sealed").Checkpoint[0].Size++ }},
+		{"a seal of a later worker", Staleness, func(s *fakeRecord) {
+			s.rewrite(lastSave, fmt.Sprint(`"Incarnation":`, s.holders[0].Incarnation), fmt.Sprint(`"Incarnation":`, s.holders[1].Incarnation))
 		}},
 		{"another rank's rows done", Coverage, func(s *fakeRecord) { s.rewrite(2, encode(shareOf(1)), encode(shareOf(0))) }},
 		{"another rank's rows done by other numbers", Coverage, func(s *fakeRecord) {
@@ -110,14 +118,14 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		{"rows of a file that is no input done", Coverage, func(s *fakeRecord) {
 			s.rewrite(2, encode(shareOf(1)), encode(bytes.Replace(shareOf(1), []byte("b.parquet"), []byte("c.parquet"), 1)))
 		}},
-		{"a file past the last bucket", Coverage, func(s *fakeRecord) { s.rewrite(lastSave, "05-00001", "11-00001") }},
+		{"a file past the last bucket", Coverage, func(s *fakeRecord) { s.rename(lastSave, "05-00001", "11-00001") }},
 		{"rows past the table's end done", Coverage, func(s *fakeRecord) {
 			s.rewrite(2, encode(shareOf(1)), encode(shareOf(2)))
 			s.shuffle(lastSave, 5)
 		}},
-		{"fewer rows done than given", Coverage, func(s *fakeRecord) { s.report(lastSave, 1, strings.Replace(reportOf(1), `"Read": 5`, `"Read": 4`, 1)) }},
-		{"a file out of its place", Coverage, func(s *fakeRecord) { s.rewrite(lastSave, "5-00001", "4-00001") }},
-		{"a report that cannot be read", Coverage, func(s *fakeRecord) { s.report(lastSave, 1, "[]") }},
+		{"fewer rows done than given", Coverage, func(s *fakeRecord) { s.note(lastSave, 1, `"Read": 5`, `"Read": 4`) }},
+		{"a file out of its place", Coverage, func(s *fakeRecord) { s.rename(lastSave, "05-00001", "04-00001") }},
+		{"a report that cannot be read", Coverage, func(s *fakeRecord) { s.rewrite(lastSave, encode(asCBOR("{}")), encode(asCBOR("[]"))) }},
 		{"a worker publishes", Publication, func(s *fakeRecord) { s.find("complete", "part").Start = early }},
 		{"a dead worker's upload completed", Publication, func(s *fakeRecord) { s.request(Request{Op: "complete", Key: partName(0), UploadID: "other"}) }},
 		{"_SUCCESS before a file", Publication, func(s *fakeRecord) { s.find("complete", "part").End = s.tick() }},

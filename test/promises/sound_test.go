@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -107,9 +108,13 @@ func shareOf(rank int) []byte {
 	return fmt.Appendf(nil, `{"Morsels": [[{"Pieces": [{"url": "s3://bucket/in/b.parquet", "From": %d, "To": %d}]}]]}`, 5*rank, 5*rank+5)
 }
 
-// reportOf is a rank's report of round 2.
-func reportOf(rank int) string {
-	return fmt.Sprintf(`{"Done": [{"OK": true, "Read": 5, "Written": 5, "Outcomes": {"Matched": %d, "Unmatched": %d}}]}`, 5-rank, rank)
+// noteOf is that of a rank's seal in round 2.
+func noteOf(rank int) string {
+	return fmt.Sprintf(`{"Share": %d, "Units": %q, "Read": 5, "Written": 5, "Outcomes": {"Matched": %d, "Unmatched": %d}}`, rank, unitsOf(5*rank, 5), 5-rank, rank)
+}
+
+func unitsOf(from, n int) string {
+	return base64.RawStdEncoding.EncodeToString([]byte{byte(from), byte(n)})
 }
 
 // asCBOR encodes a report that is given as JSON. What is no report becomes an empty list.
@@ -180,16 +185,15 @@ func (s *fakeRecord) round(round int, input string) {
 	s.request(Request{Op: "get", Key: "in/" + input})
 	for rank, holder := range s.holders {
 		s.worker(rank, round, Event{Kind: "used", Peer: s.holders[1-rank], Stamp: attempt})
-		var made []Object
 		if round == 1 {
 			s.state[rank] = Object{fmt.Sprintf("%s%d/1.0-1-1", statePrefix, rank), 5, hash("state")}
 			s.request(Request{Op: "put", Key: s.state[rank].Key})
 		} else {
-			made = []Object{{partName(rank), 4, hash("rows")}}
 			s.request(Request{Op: "part", Key: partName(rank), UploadID: fmt.Sprint("upload", rank), Part: 1, Sent: 4})
+			s.worker(rank, round, Event{Kind: "sealed", Checkpoint: []Object{{partName(rank), 4, hash("rows")}}})
 			s.output = append(s.output, map[string]any{"name": partName(rank), "rows": 5, "bytes": 4, "hash": hash("rows")})
 		}
-		made = append(made, s.state[rank])
+		made := []Object{s.state[rank]}
 		s.worker(rank, round, Event{Kind: "finished", Checkpoint: made})
 		s.coordinator(Event{Kind: "accepted", Attempt: attempt, Holder: holder, Checkpoint: made})
 	}
@@ -203,7 +207,7 @@ func (s *fakeRecord) save(round int, next map[string]any) {
 			"sent": totals{1, 10, uint64(7 + rank)}, "received": totals{1, 10, uint64(8 - rank)}, "report": asCBOR(`{}`),
 		}
 		if round == 2 {
-			c["report"] = asCBOR(reportOf(rank))
+			c["seals"] = []seal{{holder.Incarnation, []byte(noteOf(rank)), []string{partName(rank)}}}
 			c["files"] = []stagedFile{{Object{partName(rank), 4, hash("rows")}, fmt.Sprint("upload", rank, " mark"), 5}}
 		}
 		checkpoints = append(checkpoints, c)
@@ -240,17 +244,23 @@ func (s *fakeRecord) rewrite(n int, old, changed string) {
 	s.files[logKey(n)].Data, s.find("put", logKey(n)).Body = []byte(text), text
 }
 
-// report changes a rank's report in the save that is entry n.
-func (s *fakeRecord) report(n, rank int, changed string) {
-	s.rewrite(n, encode(asCBOR(reportOf(rank))), encode(asCBOR(changed)))
+// note changes that of a rank's seal in the save that is entry n.
+func (s *fakeRecord) note(n, rank int, changes ...string) {
+	s.rewrite(n, encode([]byte(noteOf(rank))), encode([]byte(strings.NewReplacer(changes...).Replace(noteOf(rank)))))
 }
 
 // shuffle makes round 2, whose save is entry n, a shuffle in which each rank sends 5 rows and receives so many.
-func (s *fakeRecord) shuffle(n, received int) {
+func (s *fakeRecord) shuffle(n, received int, changes ...string) {
 	common := planOf("b.parquet")["common"].([]byte)
-	s.rewrite(2, encode(common), encode([]byte(strings.Replace(string(common), `"scan"`, `"fill"}, {"Action": "load"`, 1))))
+	s.rewrite(2, encode(common), encode([]byte(strings.Replace(string(common), `"scan"`, fmt.Sprintf(`"fill"}, {"Action": "load", "Buckets": %q`, unitsOf(0, 10)), 1))))
 	for rank := range s.holders {
-		s.report(n, rank, strings.Replace(reportOf(rank), `[{`, fmt.Sprintf(`[{}, {"Sent": 5, "Received": %d, `, received), 1))
-		s.rewrite(n, "part-at", "part-") // Its files have no place in the table.
+		s.note(n, rank, append(changes, `"Share"`, fmt.Sprintf(`"Work": 1, "Sent": 5, "Received": %d, "Share"`, received))...)
+		s.rename(n, "part-at", "part-") // Its files have no place in the table.
 	}
+}
+
+// rename changes the name of a file in the save that is entry n, and in its seal.
+func (s *fakeRecord) rename(n int, old, changed string) {
+	s.rewrite(n, old, changed)
+	s.rewrite(n, old, changed)
 }
