@@ -10,6 +10,7 @@ import (
 	"lockstep/test/duck"
 	"lockstep/test/promises"
 	"lockstep/test/s3proxy"
+	"lockstep/test/trial"
 )
 
 // Tries more joins. Off for its time; `make more-faults` turns it on.
@@ -146,7 +147,7 @@ func (j leftoverJob) forgottenLeaving() scenario {
 		result := s.succeed(s.start())
 		s.requireUnmatchedRows(result)
 		s.requireTidy()
-		s.requireLeftover()
+		s.requireLeftover(j, result)
 		if result.Redone > 0 {
 			s.Errorf("%d rounds were redone", result.Redone)
 		}
@@ -188,7 +189,7 @@ func (j leftoverJob) scenario(sc scenario) scenario {
 		result, _ := s.runs[len(s.runs)-1].Wait()
 		s.requireUnmatchedRows(result)
 		if j.spared == nil || !j.spared(s) {
-			s.requireLeftover()
+			s.requireLeftover(j, result)
 		} else if verdict, err := s.Judge(); err == nil {
 			s.Logf("no rank had to leave its rows: rounds %q, left by %v", verdict.Labels, verdict.Left)
 		}
@@ -203,16 +204,24 @@ func (j leftoverJob) scenario(sc scenario) scenario {
 	return sc
 }
 
-// requireLeftover requires that a rank left its rows, and that a round was saved for them.
-func (s *harness) requireLeftover() {
+// requireLeftover requires that others did some of a rank's share, by the log and by the report. A join that needs no match flags
+// must have had no further round for that, unless its coordinator was lost too.
+func (s *harness) requireLeftover(j leftoverJob, result trial.Result) {
 	s.Helper()
 	verdict, err := s.Judge()
 	s.check(err)
-	if len(verdict.Left) == 0 || !slices.Contains(verdict.Labels, "leftover") {
-		s.Errorf("no rows changed rank: the rounds were %q", verdict.Labels)
+	s.Logf("rounds %q, left by %v, told in %v", verdict.Labels, verdict.Left, verdict.Told)
+	reported := slices.ContainsFunc(result.Notes.SecondCopies.Work, func(c trial.SecondCopy) bool { return c.What == "share" })
+	if len(verdict.Left) == 0 || !reported {
+		s.Errorf("no rows changed rank: the report has %+v", result.Notes.SecondCopies)
 	}
-	s.Logf("rounds %q, left by %v", verdict.Labels, verdict.Left)
+	if !j.needsFlags() && (verdict.Told != nil || verdict.Saved > j.round() && len(s.runs) == 1 && result.Takeovers == 0) {
+		s.Errorf("a join that needs no match flags had the rounds %q", verdict.Labels)
+	}
 }
+
+// needsFlags reports whether the output has rows of the smaller table by themselves.
+func (j leftoverJob) needsFlags() bool { return j.how == "right" || j.how == "full" }
 
 // requireOrder requires that id never falls in the files of a directory, taken in order of name. Rows without one come last.
 func (s *harness) requireOrder() {

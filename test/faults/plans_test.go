@@ -103,7 +103,7 @@ func (j oneRound) requireLocalCost(s *harness, result trial.Result, stalled ...i
 	for round := j.round + 1; round <= result.Saved; round++ {
 		needed := slices.Contains(verdict.Told, round) || slices.ContainsFunc(verdict.Left, func(l promises.Leaving) bool { return l.Round == round-1 })
 		cause := slices.IndexFunc(unspent, func(h hit) bool { return h.from < round && h.to >= round-2 })
-		if !needed || cause < 0 || verdict.Labels[round-1] != "leftover" {
+		if !needed || cause < 0 {
 			s.Fatalf("no fault of its own explains round %d", round)
 		}
 		unspent = slices.Delete(unspent, cause, cause+1)

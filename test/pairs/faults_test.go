@@ -59,7 +59,7 @@ func (f *faults) afflict(program lockstep.Program, platform *lockstep.InProcess)
 	f.platform, f.newPlans = platform, 2
 	afflicted := program
 	afflicted.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
-		void, err := f.afterRound(s)
+		places, void, err := f.afterRound(s)
 		if err != nil {
 			return nil, err
 		}
@@ -69,6 +69,9 @@ func (f *faults) afflict(program lockstep.Program, platform *lockstep.InProcess)
 		next, err := program.Plan(ctx, s)
 		if err == nil {
 			next.Discard = slices.Compact(slices.Sorted(slices.Values(append(void, next.Discard...))))
+			for i, kept := range next.Keep {
+				next.Keep[i] = places[kept]
+			}
 			f.beforeRound(next)
 		}
 		return next, err
@@ -83,22 +86,27 @@ func (f *faults) afflict(program lockstep.Program, platform *lockstep.InProcess)
 		}
 		return next, err
 	}
+	afflicted.Deal = func(s *lockstep.Saved) (lockstep.Dealer, error) { return f.dealer(s, program.Deal) }
 	afflicted.Step = func(ctx context.Context, r *lockstep.Round) error { return f.step(ctx, r, program.Step) }
 	return afflicted
 }
 
-// afterRound changes what the planner learns of a round, as the coordinator or a rank could have. It returns the files that do not count then.
-func (f *faults) afterRound(s *lockstep.Saved) (void []string, _ error) {
+// afterRound changes what the planner learns of a round, as the coordinator or a rank could have. It returns the places that the remaining seals had, and the committed files that do not count then.
+func (f *faults) afterRound(s *lockstep.Saved) (places []int, void []string, _ error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if s.Plan == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	rank := f.random.IntN(s.Ranks)
+	lostFrom := len(s.Seals)
 	report := func(what string, instead []byte) {
-		f.probes.note("  rank %d %s", rank, what)
+		if s.Reports[rank], lostFrom = instead, 0; instead == nil && oneIn(f.random, 2) {
+			lostFrom = f.random.IntN(len(s.Seals) + 1)
+		}
 		its := regexp.MustCompile(fmt.Sprintf(`^part-(at\d+-)?%05d-`, rank))
-		s.Reports[rank], void = instead, slices.DeleteFunc(slices.Clone(s.Files), func(name string) bool { return !its.MatchString(name) })
+		void = slices.DeleteFunc(slices.Clone(s.Files), func(name string) bool { return !its.MatchString(name) })
+		f.probes.note("  rank %d %s, without its seals from %d of %d on", rank, what, lostFrom, len(s.Seals))
 	}
 	switch word, draw := f.force(s), f.random.IntN(12); {
 	case word != nil:
@@ -106,13 +114,20 @@ func (f *faults) afterRound(s *lockstep.Saved) (void []string, _ error) {
 	case f.rounds <= 0:
 	case draw < 2 && f.newPlans > 0:
 		f.newPlans--
-		return nil, &control.Failure{Recovery: control.Redo, Reason: byTheTest}
+		return nil, nil, &control.Failure{Recovery: control.Redo, Reason: byTheTest}
 	case draw >= 8 && s.Plan.Least > 0 && s.Plan.Least < len(slices.DeleteFunc(slices.Clone(s.Reports), func(r []byte) bool { return r == nil })):
 		if report("is closed", nil); draw >= 10 && len(s.Absent) == 0 {
 			s.Absent = []lockstep.Rank{lockstep.Rank(rank)}
 		}
 	}
-	return void, nil
+	all := s.Seals
+	s.Seals = nil
+	for i, seal := range all {
+		if i < lostFrom || int(seal.Rank) != rank {
+			s.Seals, places = append(s.Seals, seal), append(places, i)
+		}
+	}
+	return places, void, nil
 }
 
 // force returns a report of too little room, if the job's aim needs one, and now and then if not. Tables can cause that only by
@@ -160,8 +175,8 @@ func (f *faults) beforeRound(next *lockstep.Plan) {
 	if f.job.tinyBuffers {
 		shrink(&task.Sizes)
 	}
-	if task.LeftoverCost > 0 && !task.ThroughStore && oneIn(f.random, 2) { // as in a long round
-		task.LostLimit = 200 * time.Millisecond
+	if len(next.Shares) > 1 && oneIn(f.random, 2) { // as in a long round
+		task.LateStart = 200 * time.Millisecond
 	}
 	next.Common = must(exactjson.Marshal(task))
 	if f.rounds--; task.Epoch > f.epoch && task.Epoch <= afflictedSteps {

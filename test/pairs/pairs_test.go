@@ -2,7 +2,7 @@
 //
 //	table_test.go   the pairs, and which are possible
 //	job_test.go     draws a job that should take some path
-//	faults_test.go  draws what befalls it
+//	faults_test.go  draws what befalls it, and dealer_test.go what befalls its dealers
 //	probes_test.go  sees what really runs
 //	answer_test.go  compares its output with DuckDB's
 package pairs_test

@@ -13,6 +13,8 @@ import (
 	"lockstep/internal/data/rare"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/planner"
+	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
 	"lockstep/internal/exactjson"
 	"lockstep/internal/report/event"
@@ -88,7 +90,11 @@ func (p *probes) watch(program lockstep.Program) lockstep.Program {
 				p.locked(func() { p.stepOf(taskOf(s.Plan.Common)).recoveries[secondCopy] = true })
 			}
 		}
-		return program.Plan(ctx, s)
+		next, err := program.Plan(ctx, s)
+		if err == nil && s.Plan != nil {
+			p.locked(func() { p.readCover(s, next.Keep) })
+		}
+		return next, err
 	}
 	watched.Replan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		if len(s.Plan.Shares) == s.Ranks && s.Plan.Memory <= s.Memory { // Any other is a part of a resume.
@@ -97,6 +103,22 @@ func (p *probes) watch(program lockstep.Program) lockstep.Program {
 		return program.Replan(ctx, s)
 	}
 	return watched
+}
+
+// readCover notes how the work that counts has come to be done.
+func (p *probes) readCover(saved *lockstep.Saved, kept []int) {
+	task, seals := taskOf(saved.Plan.Common), must(planner.DecodeSeals(saved.Seals))
+	s := p.stepOf(task)
+	mark(s.recoveries, leftover, saved.Plan.Retry)
+	for _, i := range kept {
+		seal := &seals[i]
+		isScan := task.Work[seal.Work].Action == plan.Scanning
+		mark(s.recoveries, dealtMorsel, seal.Share != seal.Rank && isScan)
+		mark(s.recoveries, dealtBuckets, seal.Share != seal.Rank && !isScan)
+		mark(s.recoveries, deadSeal, saved.Reports[seal.Rank] == nil || slices.ContainsFunc(seals, func(later schedule.Seal) bool {
+			return later.Rank == seal.Rank && later.Worker > seal.Worker
+		}))
+	}
 }
 
 func (p *probes) stepOf(task *plan.Task) *step {
@@ -130,7 +152,6 @@ func (p *probes) begin(r *lockstep.Round) *step {
 	}
 	mark(s.recoveries, resized, s.ranks != r.Ranks() || s.memory != r.Memory())
 	mark(s.recoveries, reflagging, has(task, plan.Reflagging))
-	mark(s.recoveries, leftover, task.CatchesUp || slices.ContainsFunc(task.Work, func(w plan.Work) bool { return w.Again != nil }))
 	s.scans, s.shuffles = s.scans || has(task, plan.Scanning), s.shuffles || has(task, plan.Loading)
 	mark(s.paths, fallBack, s.scans && s.shuffles)
 	p.readQuery(s, &task.Query)

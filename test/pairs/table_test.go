@@ -41,7 +41,12 @@ type recovery string
 
 const (
 	secondCopy   recovery = "second copy"
-	leftover     recovery = "leftover round"
+	dealtMorsel  recovery = "dealt morsel"
+	dealtBuckets recovery = "dealt buckets"
+	deadSeal     recovery = "a dead worker's seal"
+	timeUp       recovery = "time is up"
+	newDealer    recovery = "new dealer"
+	leftover     recovery = "a round for what was left"
 	reflagging   recovery = "reflagging"
 	remadeMorsel          = recovery(rare.RemadeMorsel)
 	rollback     recovery = "rollback"
@@ -53,7 +58,7 @@ var (
 	joins      = []kind{inner, left, right, full, semi, anti}
 	kinds      = append(slices.Clone(joins), groups, sorts)
 	paths      = []path{earlyGrouping, sifting, mirroring, slabs, heavyKeys, broadcast, spill, fallBack}
-	recoveries = []recovery{secondCopy, leftover, reflagging, remadeMorsel, rollback, newPlan, resized}
+	recoveries = []recovery{secondCopy, dealtMorsel, dealtBuckets, deadSeal, timeUp, newDealer, leftover, reflagging, remadeMorsel, rollback, newPlan, resized}
 )
 
 // A route is a path in a step of some kind.
@@ -84,7 +89,12 @@ func (r route) isPossible() bool {
 
 func (p pair) isPossible() bool {
 	mayHaveFlags := slices.Contains(joins, p.kind) && p.route != route{inner, sifting} && p.route != route{inner, earlyGrouping}
-	return p.route.isPossible() && (p.recovery != reflagging || mayHaveFlags)
+	return p.route.isPossible() && (p.recovery != reflagging || mayHaveFlags) && (p.recovery != dealtMorsel || slices.Contains(joins, p.kind))
+}
+
+// isDemanded leaves out an inner join's reflagging, which only a part that one key fills can need.
+func (p pair) isDemanded() bool {
+	return p.isPossible() && (p.kind != inner || p.recovery != reflagging)
 }
 
 // routes returns those that are possible.
@@ -106,7 +116,7 @@ type tally map[pair]int
 func (t tally) missing() (pairs []pair) {
 	for _, r := range routes() {
 		for _, how := range recoveries {
-			if p := (pair{r, how}); p.isPossible() && t[p] == 0 {
+			if p := (pair{r, how}); p.isDemanded() && t[p] == 0 {
 				pairs = append(pairs, p)
 			}
 		}

@@ -1,0 +1,66 @@
+package pairs_test
+
+import (
+	"time"
+
+	"lockstep"
+	"lockstep/internal/engine/schedule"
+)
+
+// A wayward dealer is the program's own, with a clock that is wrong and a memory that fails. Its orders are only hints, so no answer may change.
+type wayward struct {
+	lockstep.Dealer
+	anew   func() (lockstep.Dealer, error)
+	befell func(recovery)
+	seals  []lockstep.Seal
+	// With a high speed, a worker that is some milliseconds behind loses its work to others.
+	speed time.Duration
+	// After so many seals the round's time is up, and after so many a new dealer takes over. Zero is never.
+	timeUp, takeover int
+	origin           time.Duration
+}
+
+func (f *faults) dealer(s *lockstep.Saved, deal func(*lockstep.Saved) (lockstep.Dealer, error)) (lockstep.Dealer, error) {
+	own, err := deal(s)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if own == nil || f.rounds <= 0 {
+		return own, err
+	}
+	d := &wayward{Dealer: own, anew: func() (lockstep.Dealer, error) { return deal(s) }, speed: oneOf[time.Duration](f.random, 1, 10, 100, 100)}
+	d.befell = func(how recovery) {
+		f.probes.note("  %s after %d seals", how, len(d.seals))
+		f.probes.locked(func() { f.probes.stepOf(taskOf(s.Plan.Common)).recoveries[how] = true })
+	}
+	for _, after := range []*int{&d.timeUp, &d.takeover} {
+		if oneIn(f.random, 3) {
+			*after = 1 + f.random.IntN(3*s.Ranks)
+		}
+	}
+	f.probes.note("  the dealer's clock runs %d times as fast", d.speed)
+	return d, nil
+}
+
+func (d *wayward) clock(now time.Duration) time.Duration { return now*d.speed - d.origin }
+
+func (d *wayward) Sealed(now time.Duration, s lockstep.Seal) (err error) {
+	d.seals = append(d.seals, s)
+	news := d.seals[len(d.seals)-1:]
+	if len(d.seals) == d.takeover {
+		d.befell(newDealer)
+		news, d.origin = d.seals, now*d.speed
+		d.Dealer, err = d.anew()
+	}
+	if len(d.seals) == d.timeUp {
+		d.befell(timeUp)
+		d.origin -= schedule.RoundTime
+	}
+	for i := 0; i < len(news) && err == nil; i++ {
+		err = d.Dealer.Sealed(d.clock(now), news[i])
+	}
+	return err
+}
+
+func (d *wayward) Deal(now time.Duration, ranks []lockstep.RankState) []lockstep.Order {
+	return d.Dealer.Deal(d.clock(now), ranks)
+}
