@@ -82,7 +82,7 @@ func TestAnOpenPassOfFilteredRowsGoesOnWithSmallerSizes(t *testing.T) {
 	for _, r := range slices.Concat(alone...) {
 		want = append(want, row{null, r})
 	}
-	if label := w.resumeWithAnOpenPass("SELECT x.n0, b.n0 AS k FROM (SELECT * FROM a WHERE n0 % 3 <> 0) x RIGHT JOIN b ON x.n1 = b.n0", ranks); label != "leftover" {
+	if label := w.resumeWithAnOpenPass("SELECT x.n0, b.n0 AS k FROM (SELECT * FROM a WHERE n0 % 3 <> 0) x RIGHT JOIN b ON x.n1 = b.n0", ranks); label != "probe" {
 		t.Errorf("it resumed with a %s round", label)
 	}
 	w.expect(want, 0)

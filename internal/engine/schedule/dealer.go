@@ -11,8 +11,8 @@ import (
 const (
 	// RoundTime is how long a Scanning goes on before it is saved, and so the most that a killed submitter loses.
 	RoundTime = time.Minute
-	// dealEvery bounds how often the estimates are worked out, since thousands of seals can come in a second.
-	dealEvery = 50 * time.Millisecond
+	// The estimates go through all morsels, so they are worked out only every dealEvery, and dealPerRank more for each rank.
+	dealEvery, dealPerRank = 50 * time.Millisecond, 100 * time.Microsecond
 	// dealLatency is what dealt work takes however small it is: a request for its rows, one for their partners, and a new file.
 	dealLatency = 300 * time.Millisecond
 	// leastGain is by how much a copy must be sooner. Less is no more than a few lost packets.
@@ -52,7 +52,7 @@ type Dealer struct {
 	workers  []*worker // by rank
 	rows     *rowDealer
 	buckets  *bucketDealer
-	dealtAt  time.Duration
+	dealAt  time.Duration
 	lastID   uint64
 
 	// refused says that the planner must see a worker's result, so that nothing more is dealt.
@@ -86,7 +86,7 @@ func (w *worker) isBehind() bool { return w.Missing || w.successor || w.overtake
 
 // NewDealer returns one for the round that p has last planned. It does not change p.
 func NewDealer(p *Progress, t Terms) *Dealer {
-	d := &Dealer{Terms: t, progress: p, served: p.served(&p.Set), dealtAt: -dealEvery, ending: never, rested: never}
+	d := &Dealer{Terms: t, progress: p, served: p.served(&p.Set), ending: never, rested: never}
 	for rank := range p.Ranks {
 		d.workers = append(d.workers, &worker{rank: rank})
 	}
@@ -137,6 +137,7 @@ func (d *Dealer) Sealed(now time.Duration, s Seal) error {
 	case w.id != s.Worker:
 	case s.Says == plan.Rested:
 		w.rested = true
+		d.rows.drop(w, func(t *task) bool { return !t.isDealt() })
 	case s.Says == plan.Dropped:
 		d.rows.drop(w, func(t *task) bool { return t.deal.ID == s.Deal })
 		d.buckets.drop(w, func(b *bucketDeal) bool { return b.ID == s.Deal })
@@ -178,10 +179,10 @@ func (d *Dealer) orderOf(w *worker) plan.Orders {
 
 func (d *Dealer) advance() {
 	if d.ending == never && (d.refused || d.rows.areOver() || d.isTimeUp()) {
-		d.ending, d.dealtAt = d.now, d.now-dealEvery
+		d.ending, d.dealAt = d.now, d.now
 	}
-	if d.now-d.dealtAt >= dealEvery && !d.refused {
-		if d.dealtAt = d.now; d.ending == never {
+	if d.now >= d.dealAt && !d.refused {
+		if d.dealAt = d.now + dealEvery + dealPerRank*time.Duration(len(d.workers)); d.ending == never {
 			d.rows.deal()
 		}
 		d.buckets.deal()
