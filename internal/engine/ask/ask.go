@@ -50,6 +50,8 @@ type Asker struct {
 	Planned time.Duration
 	// Columns is the width of the grid, if calls are forwarded at its corners. It is set before the first request is made or served.
 	Columns int
+	// Latency returns what a request takes however small it is, if that is long. It is set before the first request.
+	Latency func() time.Duration
 
 	round    Round
 	handlers map[Kind]Handler
@@ -66,7 +68,7 @@ type Asker struct {
 
 // New returns the Asker of a round.
 func New(r Round) *Asker {
-	a := &Asker{round: r, corner: corner{topics: map[Topic]*topic{}}, late: map[int]bool{}, copies: map[cause]*tally{}}
+	a := &Asker{Latency: func() time.Duration { return 0 }, round: r, corner: corner{topics: map[Topic]*topic{}}, late: map[int]bool{}, copies: map[cause]*tally{}}
 	a.handlers = map[Kind]Handler{toCorner: a.serveBundle, fromCorner: a.serveBatch}
 	return a
 }

@@ -80,7 +80,7 @@ func (q *Request) why() Why {
 	if q.Copied && len(q.servers) == 1 {
 		return Slow
 	}
-	limit := g.took + max(g.spread(), g.Effort, patienceFor(g.open))
+	limit := g.took + max(g.spread(), g.Effort, patienceFor(g.open)) + g.asker.Latency()
 	if g.lacking > 0 && q.timeouts == 0 {
 		limit = Unsure*limit + min(g.asker.Planned, longestTurn)
 	}

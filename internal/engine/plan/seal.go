@@ -1,6 +1,10 @@
 package plan
 
-import "lockstep/internal/engine/split"
+import (
+	"time"
+
+	"lockstep/internal/engine/split"
+)
 
 // This file is what the workers and the coordinator's dealer say to each other while a round runs, as exactjson.
 // See journal/work-by-the-piece.md.
@@ -19,6 +23,8 @@ type Seal struct {
 	Heard Heard `json:",omitzero"`
 	// Deal is the ID of the one that is Dropped.
 	Deal uint64 `json:",omitempty"`
+	// Latency is the worker's lockstep.Round.Latency.
+	Latency time.Duration `json:",omitempty"`
 	// Weights divide the Units of a morsel that is Weighed.
 	Weights []Weight `json:",omitempty"`
 }

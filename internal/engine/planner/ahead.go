@@ -22,7 +22,7 @@ func Ahead(s *lockstep.Saved) (objects []store.Object) {
 	// All wait for a rank's part of a shared build file, so its link must be free for that.
 	anyShared := false
 	for i, t := range slices.SortedStableFunc(slices.Values(tables), func(a, b *listing.Listing) int { return cmp.Compare(listedBytes(a), listedBytes(b)) }) {
-		if share += listedBytes(t) / int64(s.Ranks); share > roundInput || anyShared {
+		if share += listedBytes(t) / int64(s.Ranks); share > wholeInput || anyShared {
 			break
 		}
 		for n, rank := range likelyReaders(t, s.Ranks, i == 0) {

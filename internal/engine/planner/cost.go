@@ -282,8 +282,12 @@ func (p *step) inWaves(w work) work {
 	const worthwhile = 0.985
 	table, share := &p.tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Sides[skew.Probe].Rows, 1))
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
+	if w.phase == probing { // What a worker has not sealed when its life ends is lost.
+		const wavesInALife = 8
+		w.waves = max(w.waves, int(min(wavesInALife*p.Pace.Slowdown*p.workSeconds(w)/p.aim(w.phase), groups, mostWaves)))
+	}
 	if p.wantsSmallWaves() {
-		w.waves = max(w.waves, int(min(math.Round(min(w.rows[skew.Probe]*p.tables[skew.Probe].Stored, roundInput)/p.waveBytes(w)), groups)))
+		w.waves = max(w.waves, int(min(math.Round(min(w.rows[skew.Probe]*p.tables[skew.Probe].Stored, p.roundInput(w))/p.waveBytes(w)), groups)))
 		// A rank shows no progress until its first wave has come, and would be taken for late. So many files take two seconds.
 		const waveFiles = 800
 		w.waves = max(w.waves, int(files/waveFiles))
@@ -305,8 +309,8 @@ func (p *step) inWaves(w work) work {
 // rounds are few. A job has more than one only because of a worker's lifetime and of these
 // limits, which are in bytes for one rank.
 const (
-	// roundInput bounds what a death can make others do again.
-	roundInput = 512 * plan.MiB
+	// wholeInput bounds what a death can make others do again. Where seals do that, sealedInput only keeps the plan small.
+	wholeInput, sealedInput = 512 * plan.MiB, 2 * plan.GiB
 	// roundOutput bounds the size of an output file.
 	roundOutput = 2 * plan.GiB
 	// replayUsed is the part that a round is planned to fill of the replay buffer, or of the makers' cache that has its memory.
@@ -316,15 +320,29 @@ const (
 	leastSent = 256 * plan.KiB
 )
 
+// endsByTheClock reports whether a round can end at any time, and lose nothing.
+func (w work) endsByTheClock() bool { return w.plan == PlanLookup && w.phase == probing }
+
+// roundInput returns the most that a rank should read in a round.
+func (p *step) roundInput(w work) float64 {
+	if w.endsByTheClock() && p.writesOutput() && len(p.job.PartitionBy) == 0 {
+		return sealedInput
+	}
+	return wholeInput
+}
+
 // rounds returns how many it should take to do some work.
 func (p *step) rounds(w work) int {
 	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
 	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
 	lives := p.Pace.Slowdown * (1 + p.Pace.ForWaves) / p.aim(w.phase)
+	if w.endsByTheClock() { // It gets more than its workers are likely to do.
+		lives /= 2
+	}
 	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
 	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.job.MinRounds == 0 || p.tables[skew.Probe].Spooled || !w.phase.reads(skew.Probe) {
-		n = max(n, p.storedBytes(w)/roundInput)
+		n = max(n, p.storedBytes(w)/p.roundInput(w))
 	} else if probe := &p.Progress.Tables[skew.Probe]; !p.Progress.Behind && probe.Open == nil {
 		n = max(n, float64(p.job.MinRounds-probe.Rounds))
 	}
@@ -335,7 +353,10 @@ func (p *step) rounds(w work) int {
 		if p.isCrowded(w) { // which has no memory to spare if fewer rows stay where they are
 			light.Sides[skew.Probe].Pilot.Hot = 0
 		}
-		sent := w.rows[skew.Build]*p.shuffledBytes(skew.Build) + light.probeBytesSent(w)
+		sent := w.rows[skew.Build] * p.shuffledBytes(skew.Build)
+		if w.plan == PlanShuffle { // Nobody keeps a lookup's requests.
+			sent += light.probeBytesSent(w)
+		}
 		n = max(n, sent/max(p.replayRoom(w), leastSent))
 	}
 	// A round takes a row at least. Even tables with none may be asked for a build round and a probe round.

@@ -27,7 +27,7 @@ const (
 	mostHalvings, mostNetHalvings, mostRounds = 0.9, 4, 20
 )
 
-// pace keeps rounds within a worker's life. Loading takes as long however small a round is, so it is counted apart. For the
+// pace keeps rounds that fill a set within a worker's life, and sizes the waves of those that end by the clock. Loading takes as long however small a round is, so it is counted apart. For the
 // rest it corrects the cost function by one factor: each round is as much larger than the last as that was too short.
 type pace struct {
 	// Loading is the seconds that the slowest worker needed to get its partition and to reach its first row.
@@ -94,6 +94,13 @@ func (p *pace) observe(life, aim, took, loading float64) {
 	growth := min(max(lifeUsed*life/took, 1/leastShrink), mostGrowth)
 	p.Slowdown, p.Overruns = max(seconds/p.Planned, min(p.Slowdown/growth, 1)), 0
 	p.Loading = max(loading, p.Loading/2) // Its workers may not have been new.
+}
+
+// observeSealed is observe for a round that could not be too long, and has done some part of its rows.
+func (p *pace) observeSealed(took, loading, part float64) {
+	if part > 0 {
+		*p = pace{Slowdown: max(took-loading, took/10) / (p.Planned * min(part, 1)), Loading: max(loading, p.Loading/2), Planned: p.Planned, ForWaves: p.ForWaves}
+	}
 }
 
 // overran records that the round last planned outlasted its workers. The first time the cause may well

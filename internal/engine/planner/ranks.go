@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"lockstep"
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
@@ -23,6 +24,9 @@ func (p *step) attend() {
 func (p *step) ranks() int { return p.Progress.Ranks - p.Progress.Away.Len() }
 
 func (p *step) partitions() int { return p.Progress.Set.Buckets / place.Cut }
+
+// viaStore reports whether all requests go through the store, where each takes long.
+func (p *step) viaStore() bool { return p.saved.Exchange == lockstep.ExchangeStore }
 
 // leastRanks returns how many it takes to hold the build table, of which the fullest may have a bucket or two more than the mean.
 func (p *step) leastRanks() int {

@@ -46,15 +46,19 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	if p.joins() && (worst.Refused || worst.Left == plan.NoRoom) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)
 	}
-	aim, isTimed := p.aim(p.Phase), p.Progress.Planned.HasNewRows()
+	aim, isTimed, before, scanned := p.aim(p.Phase), p.Progress.Planned.HasNewRows(), p.Progress.Done(), p.Progress.Planned.ScannedRows()
 	if t.Taken, err = p.Progress.Take(seals); errors.Is(err, schedule.ErrContents) && !p.Mismatched {
 		p.Mismatched = true
 		return taken{anew: true, mismatch: err}, nil
 	} else if err != nil {
 		return t, err
 	}
-	if isTimed && p.Progress.Stalled == 0 { // Work that was left says nothing of how long it takes.
-		p.Pace.observe(p.life(), aim, slices.Max(p.saved.Took).Seconds(), worst.Loading.Seconds())
+	switch took := slices.Max(p.saved.Took).Seconds(); {
+	case !isTimed || p.Progress.Stalled > 0: // Work that was left says nothing of how long it takes.
+	case p.Phase == probing && scanned > 0:
+		p.Pace.observeSealed(took, worst.Loading.Seconds(), float64(p.Progress.Done()-before)/float64(scanned))
+	default:
+		p.Pace.observe(p.life(), aim, took, worst.Loading.Seconds())
 	}
 	p.NeedsSampling = false // The routes are fixed now.
 	if build := &p.Progress.Tables[skew.Build]; !build.Unread() && build.Open == nil {

@@ -54,7 +54,7 @@ func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 	switch {
 	case side == skew.Probe && w.plan == PlanLookup:
 		return p.waves(slice, w)
-	case side == skew.Build && p.Combines, slice.Rows() == 0:
+	case side == skew.Build && p.Combines, p.viaStore(), slice.Rows() == 0:
 	default:
 		first, _ := rows.Group(slice.From)
 		last, _ := rows.Group(slice.To - 1)
@@ -64,10 +64,10 @@ func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 	return rows.Divide(slice, max(n, p.makers(side, w)), schedule.NearestEdge)
 }
 
-// wantsSmallWaves reports whether waves are downloaded whole, and one more costs little. If ranks
-// are away, each lists the others in the plan that all get.
+// wantsSmallWaves reports whether waves are downloaded whole, and one more costs little. Through the store each
+// costs a long wait, and if ranks are away, each lists the others in the plan that all get.
 func (p *step) wantsSmallWaves() bool {
-	return p.tables[skew.Probe].prefetches() && len(p.Progress.Away) == 0
+	return p.tables[skew.Probe].prefetches() && !p.viaStore() && len(p.Progress.Away) == 0
 }
 
 // waveBytes returns the stored bytes that a wave should have.

@@ -90,7 +90,10 @@ func (s *rankRound) work(ctx context.Context) error {
 }
 
 // say sends a seal that has no files.
-func (s *rankRound) say(seal plan.Seal) { s.round.Seal(encode(seal)) }
+func (s *rankRound) say(seal plan.Seal) {
+	seal.Latency = s.round.Latency()
+	s.round.Seal(encode(seal))
+}
 
 func encode(seal plan.Seal) []byte {
 	note, _ := exactjson.Marshal(seal) // It has nothing that could fail.

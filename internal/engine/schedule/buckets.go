@@ -164,7 +164,7 @@ func (b *bucketDealer) heirOf(part *bucketDeal) (heir *worker) {
 
 // patience returns how long work is waited for once it could be done by others.
 func (b *bucketDealer) patience() time.Duration {
-	return max(2*leastGain, min(b.mostAt, b.now)/4)
+	return max(2*leastGain, min(b.mostAt, b.now)/4) + 2*b.latency
 }
 
 // isLate reports whether an owner's buckets should be dealt.

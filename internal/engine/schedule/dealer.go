@@ -52,8 +52,10 @@ type Dealer struct {
 	workers  []*worker // by rank
 	rows     *rowDealer
 	buckets  *bucketDealer
-	dealAt  time.Duration
-	lastID   uint64
+	dealAt   time.Duration
+	// latency is the longest that a worker has reported.
+	latency time.Duration
+	lastID  uint64
 
 	// refused says that the planner must see a worker's result, so that nothing more is dealt.
 	refused bool
@@ -95,6 +97,9 @@ func NewDealer(p *Progress, t Terms) *Dealer {
 	return d
 }
 
+// dealCost returns the seconds that dealt rows take however few they are.
+func (d *Dealer) dealCost() float64 { return (dealLatency + d.latency).Seconds() }
+
 // newID names a deal. No earlier dealer of the round is likely to have used the name.
 func (d *Dealer) newID() uint64 {
 	d.lastID = max(d.lastID+1, uint64(d.now))
@@ -123,7 +128,7 @@ func (d *Dealer) Sealed(now time.Duration, s Seal) error {
 	if err := round.check(&s, d.served); err != nil {
 		return err
 	}
-	d.now = now
+	d.now, d.latency = now, max(d.latency, s.Latency)
 	w := d.meet(s.Rank, s.Worker)
 	switch at, counts := round.placeOf(&s); {
 	case counts && at == d.rows.at:
@@ -255,7 +260,7 @@ func (d *Dealer) isOver() bool {
 		if w.isBehind() && d.rows.at >= 0 {
 			patience = lastWords
 		}
-		if d.now-d.rested >= patience && !d.isPatient() {
+		if d.now-d.rested >= patience+d.latency && !d.isPatient() {
 			overdue++
 		}
 	}

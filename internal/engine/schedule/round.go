@@ -90,6 +90,9 @@ type Round struct {
 // HasNewRows reports whether it takes any of the splits.
 func (r *Round) HasNewRows() bool { return hasRows(slices.Concat(r.Slices[:]...)) }
 
+// ScannedRows returns those of its Scanning.
+func (r *Round) ScannedRows() int64 { return rowsOf(r.Scanned) }
+
 // find returns the place of its first work of some kind, or -1.
 func (r *Round) find(action plan.Action) int {
 	return slices.IndexFunc(r.Work, func(w plan.Work) bool { return w.Action == action })

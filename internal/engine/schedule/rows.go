@@ -290,7 +290,7 @@ func (r *rowDealer) foresee(w *worker, typical float64) (seals int) {
 	step, spent := r.step(w), (r.now - w.since).Seconds()
 	due := step * w.pace
 	if last := r.shares[w.tasks[0].share].slices; w.tasks[0].isDealt() {
-		due += dealLatency.Seconds()
+		due += r.dealCost()
 	} else if r.lastDue > 0 && w.sealed > 0 && step >= weightOf(r.shares[w.tasks[0].share].of(split.Span{From: w.tasks[0].From, To: last[len(last)-1].To})) {
 		due *= min(r.lastTime/r.lastDue, 1)
 	}
@@ -367,13 +367,13 @@ func (r *rowDealer) deal() {
 	}
 	soonest := slices.MinFunc(o.takers, func(a, b *worker) int { return cmp.Compare(a.free, b.free) }).free
 	o.late = slices.DeleteFunc(o.late, func(s *slice) bool {
-		return !isSooner(soonest+dealLatency.Seconds(), s.eta) || r.IsRigid != nil && s.eta < max(RoundTime, r.now).Seconds() && r.IsRigid(s.Span)
+		return !isSooner(soonest+r.dealCost(), s.eta) || r.IsRigid != nil && s.eta < max(RoundTime, r.now).Seconds() && r.IsRigid(s.Span)
 	})
 	slices.SortFunc(o.late, func(a, b *slice) int { return cmp.Or(cmp.Compare(b.eta, a.eta), cmp.Compare(b.From, a.From)) })
 	misses, each := 0, len(o.takers)/max(len(o.late), 1)
 	for _, s := range o.late {
 		// A part is worth the requests for a file only if it takes about as long as they do.
-		parts := max(min(each, Helpers, int(2*s.weight*o.pace/dealLatency.Seconds())), 1)
+		parts := max(min(each, Helpers, int(2*s.weight*o.pace/r.dealCost())), 1)
 		if r.takerOf(&o, s, s.weight/float64(parts)) == nil {
 			if misses++; misses == mostMisses {
 				return
@@ -401,7 +401,7 @@ func isSooner(ends, eta float64) bool { return 1.25*ends+leastGain.Seconds() < e
 
 // takerOf returns the worker that would be first to seal so much of a slice, if that is worth it.
 func (r *rowDealer) takerOf(o *outlook, s *slice, weight float64) (best *worker) {
-	soonest, latency := math.Inf(1), dealLatency.Seconds()
+	soonest, latency := math.Inf(1), r.dealCost()
 	for _, w := range o.takers {
 		ends := w.free + latency + weight*w.pace
 		tooSlow := o.anyQuick && w.pace > slowest*o.pace && ends > o.horizon+slowest*latency
@@ -418,7 +418,7 @@ func (r *rowDealer) give(w *worker, s *slice) {
 	}
 	morsel := plan.Morsel{Span: s.Span, Pieces: r.Pieces(s.Span), Stay: r.shares[s.share].stay}
 	w.tasks = append(w.tasks, &task{Span: s.Span, share: s.share, deal: plan.Deal{ID: r.newID(), Share: s.share, Morsel: morsel}})
-	w.free, w.room, w.stale = w.free+dealLatency.Seconds()+s.weight*w.pace, w.room-1, true
+	w.free, w.room, w.stale = w.free+r.dealCost()+s.weight*w.pace, w.room-1, true
 	s.holders, r.shares[s.share].dealt = append(s.holders, w), true
 }
 
