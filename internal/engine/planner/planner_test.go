@@ -184,7 +184,12 @@ func (h *rehearsal) answer() (rows []int64, err error) {
 		for at, work := range task.Work {
 			var n int64
 			var spans []split.Span
-			for _, m := range mine.Morsels[at] {
+			for i, m := range mine.Morsels[at] {
+				ends := seconds + h.loading + h.seeking*float64(i+1) + float64(read+n+m.Rows())/1e6*max(h.slowdown, 1)
+				if work.Action == plan.Scanning && i > 0 && ends >= s.Lifetime.Seconds() { // The clock ends the round.
+					mine.Morsels[at] = mine.Morsels[at][:i]
+					break
+				}
 				n, spans = n+m.Rows(), append(spans, m.Span)
 			}
 			seal := plan.Seal{Work: at, Share: rank, Units: owned[rank].Within(work.Buckets), Heard: heard}
