@@ -336,7 +336,7 @@ func (p *step) rounds(w work) int {
 	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
 	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
 	lives := p.Pace.Slowdown * (1 + p.Pace.ForWaves) / p.aim(w.phase)
-	if w.endsByTheClock() { // It gets more than its workers are likely to do.
+	if w.endsByTheClock() && p.Pace.Overruns == 0 { // It gets more than its workers are likely to do.
 		lives /= 2
 	}
 	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
