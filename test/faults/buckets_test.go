@@ -27,6 +27,7 @@ func bucketFaults() map[string]scenario {
 		stories := milestoneStories(j.round(), "began", workers)
 		// Rank 1's successor may have nothing to tell the next coordinator, and rank 2's needs only what rank 2 has told it.
 		stories["known-after-a-takeover"].faults[2] = `{"on": {"event": "passed", "rank": 2, "nth": 2}, "do": "kill", "ranks": [2]}`
+		stories["a-finished-rank-replays-later"].faults[0] = on("sealed", j.round(), `"at": "100ms", "do": "kill", "ranks": [1, 5]`)
 		for k, name := range slices.Sorted(maps.Keys(stories)) {
 			if *everyLeftover || k%len(jobs) == i {
 				story := stories[name]
@@ -117,7 +118,7 @@ func (m milestoneStory) play(s *harness, j leftoverJob) {
 		s.Errorf("%d rounds were redone, and %d of them for %q", result.Redone, count("redone", m.redone), m.redone)
 	}
 	if m.replay {
-		s.requireReplay()
+		s.requireSealOfTheDead()
 	}
 	s.requireUnmatchedRows(result)
 	s.requireTidy()

@@ -28,7 +28,7 @@ func closedFaults() map[string]scenario {
 // barredWorkerWakes freezes rank 5 with its upload held back, and leaves no place for another worker. The log's first
 // entry with some text then waits, while the upload arrives and the worker does all that it still can.
 func (j leftoverJob) barredWorkerWakes(entry string) scenario {
-	return j.withTables(scenario{faults: []string{on("accepted", j.round(), `"do": "freeze", "ranks": [5]`)}, script: func(s *harness) {
+	return j.withTables(scenario{faults: []string{on("sealed", j.round(), `"do": "freeze", "ranks": [5]`)}, script: func(s *harness) {
 		var due atomic.Bool
 		woken, passUpload := context.WithCancel(s.ctx)
 		defer passUpload()

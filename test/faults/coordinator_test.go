@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -38,7 +39,7 @@ func coordinatorFaults() map[string]scenario {
 	} {
 		all["coordinator-"+name+"-at-the-start"] = scenario{faults: []string{on("admitted", 0, fault)}}
 		all["coordinator-"+name+"-in-rounds"] = scenario{calm: name != "cut-off", slow: name == "cut-off",
-			faults: []string{on("opened", 2, fault), on("accepted", 4, fault), on("saved", 6, fault)}}
+			faults: []string{on("opened", 2, fault), on("accepted", 4, fault), on("sealed", 5, strings.Replace(fault, `"self": true`, `"role": "coordinator"`, 1)), on("saved", 6, fault)}}
 		all["coordinator-"+name+"-publishing"] = scenario{s3: true, faults: []string{on("committed", 0, `"at": "100ms", `+fault)},
 			script: func(s *harness) {
 				// Some files are published before the fault is injected, and some are not.

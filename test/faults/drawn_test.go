@@ -173,7 +173,7 @@ func (j drawnJob) faults() []string {
 				`"do": "lose", "loss": 0.2`+forAWhile, `"do": "flush"`, `"do": "duplicate"`, `"do": "kill", "role": "coordinator"`,
 			)))
 	}
-	return faults
+	return append(faults, fmt.Sprintf(`{"on": {"event": "sealed", "nth": %d}, %s}`, len(faults), killSelf))
 }
 
 func (j drawnJob) run(s *harness) trial.Result { return s.succeed(s.startWith(j.faults())) }

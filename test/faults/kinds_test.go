@@ -18,7 +18,7 @@ func kindFaults() map[string]scenario {
 	byShuffle := []string{"--plan", "shuffle"}
 	atEveryEvent := func(round int) []string {
 		j := oneRound{round: round}
-		return []string{j.kill(1, "began"), j.kill(2, "shuffled"), j.kill(3, "stepped"), j.kill(4, "finished")}
+		return []string{j.kill(1, "began"), j.kill(2, "shuffled"), j.kill(3, "stepped"), j.kill(4, "finished"), on("sealed", round, killSelf)}
 	}
 	return map[string]scenario{
 		"full-join-workers-killed-in-the-last-round":             {how: "full", faults: atEveryEvent(lastRound)},
@@ -26,9 +26,9 @@ func kindFaults() map[string]scenario {
 		"left-join-of-the-smaller-table-workers-killed-in-one-round": {
 			how: "left", repeatedKeys: true, flags: []string{"--rounds", "0", "--plan", "shuffle"}, faults: atEveryEvent(2),
 		},
-		// Their replacements only replay the round, and so set no flags in it. Later they also lack the flags of earlier rounds.
-		"right-join-finished-ranks-replay-a-probe-round":      replayingIn(3, "right"),
-		"full-join-finished-ranks-replay-a-later-probe-round": replayingIn(5, "full"),
+		// Their rows count, but the flags that they had set are lost. Later their successors also lack the flags of earlier rounds.
+		"right-join-sealed-ranks-die-in-a-probe-round":      sealedRanksDieIn(3, "right"),
+		"full-join-sealed-ranks-die-in-a-later-probe-round": sealedRanksDieIn(5, "full"),
 		"full-join-unmatched-rows-are-lost-by-the-store": {how: "full", s3: true, flags: byShuffle, script: func(s *harness) {
 			s.Proxy.SetRule(s.loseUploads("part-00003-0007-1-" + firstAttempt))
 			s.succeed(s.start())
@@ -43,40 +43,40 @@ func kindFaults() map[string]scenario {
 	}
 }
 
-func replayingIn(round int, how string) scenario {
-	return scenario{how: how, s3: true, faults: []string{killFinishedRanks(round)}, script: func(s *harness) { s.succeedWithAReplay(round) }}
+func sealedRanksDieIn(round int, how string) scenario {
+	return scenario{how: how, s3: true, faults: []string{killSealedRanks(round)}, script: func(s *harness) { s.succeedWithSealsOfTheDead(round) }}
 }
 
-// killFinishedRanks kills two ranks that have finished a round, and one that succeedWithAReplay keeps from it.
-func killFinishedRanks(round int) string {
-	return onNth("accepted", round, workers/2, `"do": "kill", "ranks": [1, 2, 5]`)
+// killSealedRanks kills two ranks that have sealed their shares of a round, and one that succeedWithSealsOfTheDead keeps from it.
+func killSealedRanks(round int) string {
+	return onNth("sealed", round, workers/2, `"do": "kill", "ranks": [1, 2, 5]`)
 }
 
-// succeedWithAReplay stalls the output of half of the ranks, until a rank replays and all faults are
-// injected. If they were fewer, they would leave their rows, and the round could end without a replay.
-func (s *harness) succeedWithAReplay(round int) trial.Result {
-	held, released := regexp.MustCompile(fmt.Sprintf("part-0000[4-7]-%04d-", round)), make(chan struct{})
+// succeedWithSealsOfTheDead stalls the output of half of the ranks, and all that is dealt, until the successors have begun and all faults are injected.
+func (s *harness) succeedWithSealsOfTheDead(round int) trial.Result {
+	passes, released := regexp.MustCompile(fmt.Sprintf("part-0000[0-3]-%04d-0-", round)), make(chan struct{})
 	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == "part" && held.MatchString(withoutPosition(r.Key)) {
+		if f, _ := strings.CutPrefix(filepath.Base(withoutPosition(r.Key)), "part-"); r.Op == "part" && strings.Contains(f, fmt.Sprintf("-%04d-", round)) && !passes.MatchString("part-"+f) {
 			<-released
 		}
 		return s3proxy.None
 	})
 	r := s.start()
-	_, err := r.Await(isReplay)
-	if err == nil {
-		err = r.Until(func() bool { return trial.Distinct(s.injections()) == len(s.faults) })
-	}
+	err := r.Until(func() bool {
+		began := s.count(func(e promises.Event) bool { return e.Kind == "began" && e.Round == round })
+		return began >= workers+3 && trial.Distinct(s.injections()) >= len(s.faults)
+	})
 	close(released)
 	s.check(err)
-	return s.succeed(r)
+	result := s.succeed(r)
+	s.requireSealOfTheDead()
+	return result
 }
 
-func isReplay(e promises.Event) bool { return e.Kind == "began" && e.Reason == "replay" }
-
-func (s *harness) requireReplay() {
-	if s.count(isReplay) == 0 {
-		s.Error("no rank replayed")
+func (s *harness) requireSealOfTheDead() {
+	verdict, err := s.Judge()
+	if s.check(err); len(verdict.Outlived) == 0 {
+		s.Error("no seal of a dead worker counts")
 	}
 }
 

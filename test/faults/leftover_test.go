@@ -39,8 +39,10 @@ func leftoverFaults() map[string]scenario {
 	all := map[string]scenario{}
 	for i, j := range jobs {
 		stories := j.stories()
-		for k, name := range slices.Sorted(maps.Keys(stories)) {
-			if *everyLeftover || k%len(jobs) == i {
+		names := slices.Sorted(maps.Keys(stories))
+		ofAll := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return strings.HasSuffix(name, "-next-round") })
+		for k, name := range names {
+			if at := slices.Index(ofAll, name); *everyLeftover || at == i || at < 0 && (k+i)%4 == 0 {
 				if name == "all-workers-killed-late" {
 					all[j.name(name+"-and-one-stays-late")] = j.scenario(j.allKilledAndOneStaysLate())
 				}
@@ -52,7 +54,7 @@ func leftoverFaults() map[string]scenario {
 		all[j.name("a-takeover-forgets-who-left")] = j.forgottenLeaving()
 	}
 	// A worker that is late has other files that are durable already, and must give those up too.
-	for i, story := range []string{"a-worker-is-late", "deaths-in-that-round"} {
+	for i, story := range []string{"a-worker-is-late", "deaths-as-it-is-dealt"} {
 		j := leftoverJob{how: []string{"full", "anti"}[i], topology: "grid", sorted: i == 0, around: true}
 		all[j.name("filtered-and-partitioned-"+story)] = j.scenario(j.stories()[story])
 	}
@@ -78,9 +80,8 @@ func (j leftoverJob) stories() map[string]scenario {
 	of5 := func(kind, what string) string {
 		return fmt.Sprintf(`{"on": {"event": %q, "round": %d, "rank": 5}, %s}`, kind, round, what)
 	}
-	afterAccepting := func(nth int, what string) string {
-		return fmt.Sprintf(`{"on": {"event": "accepted", "round": %d, "nth": %d}, %s}`, round, nth, what)
-	}
+	// A share has one seal. So the first comes before anything is dealt, and the eighth is of a dealt morsel.
+	afterSeal := func(nth int, what string) string { return onNth("sealed", round, nth, what) }
 	// Rank 5's first worker cannot finish in these, so it is sure to be late, or to die with its work undone.
 	stalled := func(faults ...string) scenario {
 		return scenario{faults: faults, script: func(s *harness) {
@@ -88,53 +89,63 @@ func (j leftoverJob) stories() map[string]scenario {
 			s.succeed(s.start())
 		}}
 	}
-	killedLate, next := afterAccepting(1, `"do": "kill", "ranks": [5]`), oneRound{round: round + 1}
-	// Rank 5 has no work in that round, and may be accepted by the first coordinator before that is killed.
-	secondAccepted := fmt.Sprintf(`{"on": {"event": "accepted", "round": %d, "nth": 2}, %s}`, round+1, killSelf)
+	killedLate, next := afterSeal(1, `"do": "kill", "ranks": [5]`), oneRound{round: round + 1}
+	killCoordinator := `"do": "kill", "role": "coordinator"`
 	// Workers that come together rightly keep their rows. So rank 5's must come while the other deaths are still unnoticed.
 	othersVanish := of5("evicted", `"do": "kill-silently", "ranks": [0, 1, 2, 3, 4, 6, 7]`)
 	late := stalled()
 	late.calm = true
-	return map[string]scenario{
+	stories := map[string]scenario{
 		"a-worker-vanishes-early":      {faults: []string{of5("shuffled", vanishSelf)}},
 		"a-worker-is-killed-late":      stalled(killedLate),
 		"all-workers-killed-late":      stalled(killedLate, othersVanish),
 		"a-worker-is-late":             late,
 		"a-link-is-slow":               {faults: []string{of5("shuffled", `"do": "slow", "self": true, "rate": "800kbit"`)}},
 		"cut-off-from-the-store":       {faults: []string{of5("shuffled", `"do": "cut-off", "self": true, "from": ["store"]`)}},
-		"a-late-worker-wakes":          stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "1500ms"`)),
-		"a-replaced-worker-wakes":      stalled(afterAccepting(1, `"do": "freeze", "ranks": [5], "for": "4s"`)),
-		"deaths-in-that-round":         stalled(killedLate, next.kill(1, "began"), next.kill(2, "shuffled"), next.kill(5, "stepped"), next.kill(4, "finished")),
-		"takeovers-in-that-round":      stalled(killedLate, on("opened", round+1, killSelf), secondAccepted),
+		"a-late-worker-wakes":          stalled(afterSeal(1, `"do": "freeze", "ranks": [5], "for": "1500ms"`)),
+		"a-replaced-worker-wakes":      stalled(afterSeal(1, `"do": "freeze", "ranks": [5], "for": "4s"`)),
+		"deaths-as-it-is-dealt":        stalled(killedLate, afterSeal(workers-1, `"at": "200ms", "do": "kill", "ranks": [1]`), afterSeal(workers, killSelf), afterSeal(workers+1, vanishSelf), on("finished", round, killSelf)),
+		"takeovers-as-it-is-dealt":     stalled(killedLate, afterSeal(workers, killCoordinator), on("accepted", round, killSelf)),
 		"owners-die-as-it-is-replaced": {faults: []string{of5("shuffled", vanishSelf), on("fencing", round, `"at": "300ms", "every": "700ms", "times": 5, "do": "kill"`)}},
-		"resumed-in-that-round": {faults: []string{killedLate}, script: func(s *harness) {
-			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-0-", round))()
-			s.killEverything(round + 1)
+		"resumed-as-it-is-dealt": {script: func(s *harness) {
+			defer s.holdUploadsOfRank5While(fmt.Sprintf("%04d-0-", round), func() bool { return true })()
+			r, wait := s.startHeld(hold{event: "sealed", round: round})
+			wait()
+			s.kill(r)
 			s.succeed(s.start())
 		}},
 	}
+	if j.needsFlags() { // Rank 5's are lost with it, so another round tells its buckets the keys again.
+		stories["deaths-in-the-next-round"] = stalled(killedLate, next.kill(1, "began"), next.kill(2, "shuffled"), next.kill(5, "stepped"), next.kill(4, "finished"))
+		stories["takeovers-in-the-next-round"] = stalled(killedLate, on("opened", round+1, killSelf), onNth("accepted", round+1, 2, killSelf))
+		stories["resumed-in-the-next-round"] = scenario{faults: []string{killedLate}, script: func(s *harness) {
+			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-0-", round))()
+			r, wait := s.startHeld(hold{event: "began", round: round + 1, spare: 1})
+			wait()
+			s.kill(r)
+			s.succeed(s.start())
+		}}
+	}
+	return stories
 }
 
 // allKilledAndOneStaysLate lets no worker of rank 5 finish the round, so rows change rank however the deaths are noticed.
 func (j leftoverJob) allKilledAndOneStaysLate() scenario {
-	return scenario{faults: []string{on("accepted", j.round(), `"do": "kill", "share": 1`)}, script: func(s *harness) {
+	return scenario{faults: []string{on("sealed", j.round(), `"do": "kill", "share": 1`)}, script: func(s *harness) {
 		defer s.holdUploadsOfRank5While(fmt.Sprintf("%04d-0-", j.round()), func() bool { return true })()
 		s.succeed(s.start())
 	}}
 }
 
-// forgottenLeaving has every owner finish without the keys of ranks 5 and 6, whose second workers leave their rows.
-// Rank 5's dies with the coordinator, and the owners once the next has their checkpoints. The third
-// worker must finish with their replays, or without them.
+// forgottenLeaving has the others seal their shares while ranks 5 and 6 have new workers. Rank 5's then dies with the
+// coordinator, and the others as they seal what the next one deals. So some seals are forgotten, and some outlive their workers.
 func (j leftoverJob) forgottenLeaving() scenario {
-	round, others := j.round(), workers-1
-	accepted := func(nth int, what string) string {
-		return fmt.Sprintf(`{"on": {"event": "accepted", "round": %d, "nth": %d}, "do": "kill", %s}`, round, nth, what)
-	}
+	round, others := j.round(), workers-2
+	sealed := func(nth int, what string) string { return onNth("sealed", round, nth, `"do": "kill", `+what) }
 	return j.withTables(scenario{faults: []string{
 		fmt.Sprintf(`{"on": {"event": "shuffled", "round": %d, "rank": 5}, "do": "kill-silently", "ranks": [5, 6]}`, round),
-		accepted(others, `"role": "coordinator"`), accepted(others, `"ranks": [5]`),
-		accepted(2*others, `"ranks": [0, 1, 2, 3, 4, 6, 7]`),
+		sealed(others, `"role": "coordinator"`), sealed(others, `"ranks": [0, 5]`),
+		sealed(workers+1, `"ranks": [0, 1, 2, 3, 4, 6, 7]`),
 	}, script: func(s *harness) {
 		released := make(chan struct{})
 		defer close(released)

@@ -53,7 +53,7 @@ func (j oneRound) scenarios() map[string]scenario {
 	all := map[string]scenario{}
 	for name, sc := range map[string]scenario{
 		"workers-killed-at-every-event": {faults: []string{
-			j.kill(1, "began"), j.kill(2, "shuffled"), j.kill(3, "stepped"), j.kill(4, "finished"),
+			j.kill(1, "began"), j.kill(2, "shuffled"), j.kill(3, "stepped"), j.kill(4, "finished"), at("sealed", killSelf),
 		}},
 		// The links are slow enough for most deaths to fall in the middle of a stream.
 		"workers-killed-one-after-another": {flags: []string{"--link-rate", "20mbit"}, faults: []string{
@@ -66,9 +66,8 @@ func (j oneRound) scenarios() map[string]scenario {
 			at("began", `"do": "lose", "loss": 0.05, "count": 3, "for": "8s"`), at("shuffled", `"do": "flush"`),
 			at("shuffled", `"do": "cut-off", "self": true, "direction": "out"`),
 		}},
-		"finished-ranks-replay": {s3: true, script: j.finishedRanksReplay, faults: []string{
-			killFinishedRanks(j.round),
-			`{"on": {"event": "began", "reason": "replay"}, "at": "150ms", ` + killSelf + `}`,
+		"sealed-ranks-die": {s3: true, script: j.sealedRanksDie, faults: []string{
+			killSealedRanks(j.round), onNth("began", j.round, workers+1, `"at": "150ms", `+killSelf),
 		}},
 	} {
 		if sc.script == nil {
@@ -140,6 +139,6 @@ func (s *harness) hits() (hits []hit) {
 	return hits
 }
 
-func (j oneRound) finishedRanksReplay(s *harness) {
-	j.requireLocalCost(s, s.succeedWithAReplay(j.round), 4, 5, 6, 7)
+func (j oneRound) sealedRanksDie(s *harness) {
+	j.requireLocalCost(s, s.succeedWithSealsOfTheDead(j.round), 0, 3, 4, 5, 6, 7)
 }

@@ -34,10 +34,10 @@ var workerFaults = map[string]scenario{
 
 	"workers-killed-in-every-phase": {s3: true, faults: []string{
 		on("started", 0, killSelf), on("meshed", 0, killSelf), on("shuffled", 2, killSelf), on("stepped", 3, killSelf),
-		on("finished", 4, killSelf), on("began", 5, killSelf), on("saved", 5, `"do": "kill"`), on("shuffled", lastRound, killSelf),
+		on("finished", 4, killSelf), on("began", 5, killSelf), on("saved", 5, `"do": "kill"`), on("sealed", 6, killSelf), on("shuffled", lastRound, killSelf),
 	}},
 	"workers-killed-silently": {faults: []string{
-		on("started", 0, vanishSelf), on("finished", 2, vanishSelf), on("shuffled", 4, `"do": "kill-silently", "count": 2`),
+		on("started", 0, vanishSelf), on("finished", 2, vanishSelf), on("shuffled", 4, `"do": "kill-silently", "count": 2`), on("sealed", 6, vanishSelf),
 	}},
 	"workers-killed-on-the-grid": {flags: []string{"--topology", "grid"}, faults: []string{
 		on("shuffled", 2, killSelf), on("shuffled", 4, vanishSelf), on("finished", 6, killSelf),

@@ -185,9 +185,8 @@ type coverage struct {
 	// kept and discarded count its files. short says that a rank lacked memory in the last round, and void that this undid the round.
 	kept, discarded int
 	short, void     bool
-	// unplaced says that it was resumed on fewer ranks, so that rows may have been dealt which no plan has put in a file.
+	// unplaced says that rows were dealt that were of no rank's share, so that no plan need have put them in a file.
 	unplaced bool
-	ranks    int
 }
 
 // A place is a file, and the number of its first row.
@@ -196,7 +195,7 @@ type place struct {
 	base int64
 }
 
-// add notes that an action has done some rows. They may be of no rank's share in this round, but were in an earlier one.
+// add notes that an action has done some rows.
 func (c *coverage) add(action string, rows []span) {
 	c.numbered[action] = append(c.numbered[action], rows...)
 	for file, spans := range c.placed {
@@ -313,7 +312,6 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 		}
 	}
 	c.addSpooled(t, shares)
-	c.unplaced, c.ranks = c.unplaced || len(shares) < c.ranks, len(shares)
 	c.void = slices.ContainsFunc(results, result.voids)
 	c.short = c.void || slices.ContainsFunc(results, func(r result) bool { return r.Refused || r.Left == "no room" })
 	for i, w := range t.Work {
@@ -345,6 +343,9 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 			}
 			j.checkDone(round, t, d, c)
 			j.checkFiles(saved, s, d, t)
+			if s.Incarnation < saved.Incarnation && s.Files != nil {
+				j.Outlived = append(j.Outlived, Leaving{round, rank, "replaced"})
+			}
 			if d.Share != rank {
 				moved[d.Share] = true
 			} else if t.Work[d.Work].Action == "scan" {
@@ -386,6 +387,8 @@ func (j *judge) checkDone(round int, t *task, d done, c *coverage) {
 		j.require(Coverage, d.Read == countOf(d.Units) && (d.decided() == d.Read || !t.decidesAll()), "round %d has the seal %+v", round, d)
 		if given = d.Units; d.Share < len(shares) {
 			given = rowsOf(d.Work, shares[d.Share])
+		} else {
+			c.unplaced = true
 		}
 		c.add(w.Action, d.Units)
 	case "load":

@@ -89,6 +89,8 @@ type Verdict struct {
 	Saved  int
 	// Left has the ranks that left their rows in those.
 	Left []Leaving
+	// Outlived has a line for each seal with files that counts although its worker was gone when the round was saved.
+	Outlived []Leaving
 	// Told has those in which keys were sent again, for match flags that were lost.
 	Told []int
 	// Unread counts the rows that a committed job spooled, and gave to no later step. That is right
