@@ -106,11 +106,8 @@ var wholeJobFaults = map[string]scenario{
 		s.succeed(s.start())
 	}},
 
-	"a-rank-never-lasts": neverLasts,
-	"a-rank-never-lasts-through-the-store": neverLasts.needingEveryRank(func(s *harness) {
-		s.fail(s.start(), "rank 5", "not saved")
-		s.succeed(s.start())
-	}),
+	"a-rank-never-lasts":                           neverLasts,
+	"a-rank-never-lasts-through-the-store":         neverLasts.with("--exchange", "store"),
 	"everything-killed-and-resumed-on-other-sizes": {how: "full", s3: true, script: resumeOnOtherSizes},
 	"the-rendezvous-never-answers": {slow: true, flags: []string{"--round-timeout", "10s"},
 		faults: []string{`{"do": "cut-off", "role": "rendezvous"}`},

@@ -46,6 +46,45 @@ func TestAnElasticProgramGoesOnWithoutWorkersThatCannotBeReplaced(t *testing.T) 
 	}
 }
 
+func TestAProgramThatNeedsEveryRankWaitsForOneOrFailsAndResumes(t *testing.T) {
+	t.Parallel()
+	program, freeze := built(t, "testdata/chores"), `"do": "freeze", "ranks": [5]`
+	type story struct {
+		fault, timeout string
+		flags, says    []string
+		status         int
+	}
+	stories := map[string]story{"a rank never lasts": {`"do": "kill", "ranks": [5], "every": "20ms"`, "20s", nil, []string{"rank 5", "not saved"}, 1}}
+	for name, flags := range map[string][]string{"throttled": noSpareQuota, "queued": cloud} {
+		// That is longer than a launcher retries, and than an invocation stays queued.
+		stories[name+" behind a frozen worker"] = story{freeze + `, "for": "68s"`, "20m", flags, []string{"quota"}, 0}
+		stories[name+" until the timeout"] = story{freeze, "25s", flags, []string{"quota"}, 1}
+	}
+	for name, s := range stories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			out, schedule, record := t.TempDir(), filepath.Join(t.TempDir(), "faults"), filepath.Join(t.TempDir(), eventsFile)
+			if err := os.WriteFile(schedule, []byte(`{"faults": [`+on("began", 2, s.fault)+`]}`), 0o666); err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+			defer cancel()
+			args := slices.Concat([]string{"run", program, "--args", "320,80,0", "--out", out, "--workers", "8", "--memory", "1GiB", "--run-id", "night"}, s.flags)
+			result, err := command.Wait(command.New(ctx, command.Binary(t), nil, append(args, "--faults", schedule, "--round-timeout", s.timeout, "--events", record)...))
+			if err != nil || result.Status != s.status || !slices.ContainsFunc(s.says, func(word string) bool { return strings.Contains(result.String(), word) }) {
+				t.Fatal(err, result)
+			}
+			events, err := promises.ReadLines[promises.Event](record)
+			launches := len(slices.DeleteFunc(events, func(e promises.Event) bool { return e.Kind != "launched" }))
+			if _, unpublished := os.Stat(filepath.Join(out, "_SUCCESS")); err != nil || (unpublished != nil) != (s.status != 0) || s.status == 0 && launches > workers+2 {
+				t.Errorf("after %d launches, _SUCCESS has the error %v: %v", launches, unpublished, err)
+			}
+			command.Succeed(t, nil, args...)
+			requireChores(t, out, 320)
+		})
+	}
+}
+
 func TestFourJobsThatEachAskForHalfOfAQuotaAllFinish(t *testing.T) {
 	t.Parallel()
 	program := built(t, "testdata/chores")

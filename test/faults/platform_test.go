@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"lockstep/test/command"
@@ -39,16 +38,8 @@ func platformFaults() map[string]scenario {
 		until := scenario{slow: true, flags: slices.Concat(flags, []string{"--round-timeout", "25s"}),
 			faults: []string{on("shuffled", 3, freezeSelf)}, script: goOnWithoutTheFrozen}
 		all["a-replacement-is-"+name+"-behind-a-frozen-worker"], all["a-replacement-is-"+name+"-until-the-timeout"] = behind, until
-		all["a-replacement-is-"+name+"-behind-a-frozen-worker-through-the-store"] = behind.needingEveryRank(func(s *harness) {
-			if result := s.succeed(s.start()); !strings.Contains(result.Messages, "quota") {
-				s.Errorf("the user was not told of the quota:\n%s", result.Messages)
-			}
-			s.requireLaunches(workers + 2)
-		})
-		all["a-replacement-is-"+name+"-until-the-timeout-through-the-store"] = until.needingEveryRank(func(s *harness) {
-			s.fail(s.start(), "quota")
-			s.succeed(s.start())
-		})
+		all["a-replacement-is-"+name+"-behind-a-frozen-worker-through-the-store"] = behind.with("--exchange", "store")
+		all["a-replacement-is-"+name+"-until-the-timeout-through-the-store"] = until.with("--exchange", "store")
 	}
 	for name, sc := range map[string]scenario{
 		"workers-killed-in-every-phase": workerFaults["workers-killed-in-every-phase"],
@@ -62,12 +53,6 @@ func platformFaults() map[string]scenario {
 		all[name+"-in-the-cloud"] = sc
 	}
 	return all
-}
-
-// needingEveryRank returns the scenario with another script, for a join that exchanges through the store.
-func (sc scenario) needingEveryRank(script func(*harness)) scenario {
-	sc.script = script
-	return sc.with("--exchange", "store")
 }
 
 // goOnWithoutTheFrozen requires that a join waits neither for a worker to wake, nor for its place in the quota.
