@@ -70,7 +70,6 @@ type Writer struct {
 	round   *lockstep.Round
 	layout  *Layout
 	options Options
-	bytes   atomic.Int64
 	taken   atomic.Int64                    // rows, by the Streams
 	encoder func() (*parquet.Writer, error) // of no file
 
@@ -99,9 +98,6 @@ func NewWriter(ctx context.Context, r *lockstep.Round, l *Layout, o Options) *Wr
 	w.ending.SetLimit(endingAtOnce)
 	return w
 }
-
-// Bytes returns how many it has written so far. It is goroutine-safe.
-func (w *Writer) Bytes() int64 { return w.bytes.Load() }
 
 func (w *Writer) partitionOf(b *columnar.Batch, row int) (*partition, error) {
 	directory, err := w.layout.directory(b, row)
@@ -195,17 +191,6 @@ func (w *Writer) MoveTo(position int64) {
 	w.options.Position = position
 }
 
-// Flush starts to send what the open files hold, where that is worth a request.
-func (w *Writer) Flush() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, f := range w.open {
-		if f.out != nil {
-			f.out.Flush()
-		}
-	}
-}
-
 // WriteEmpty gives the output a file with no rows, in the partition of NULLs.
 func (w *Writer) WriteEmpty() error {
 	p, err := w.partitionOf(nil, 0)
@@ -260,7 +245,6 @@ type file struct {
 }
 
 func (f *file) Write(p []byte) (int, error) {
-	f.writer.bytes.Add(int64(len(p)))
 	f.bytes += len(p)
 	if f.bytes < headBytes && f.partition.directory != "" {
 		f.head = append(f.head, p...)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"lockstep"
@@ -227,11 +228,10 @@ func collect(t *testing.T, in op.Rows, consumers int) (rows []row) {
 func written(t *testing.T, in op.Rows, w plan.Write) (_ []row, taken int64) {
 	out := t.TempDir()
 	program := lockstep.Program{Name: "write", Step: func(ctx context.Context, r *lockstep.Round) error {
-		sink := must(write.New(ctx, r, &w, in.Schema(), write.Options{Streams: 3, GroupBytes: 128 << 10}))
+		sink := must(write.New(ctx, r, &w, in.Schema(), write.Options{Streams: 3, GroupBytes: 128 << 10, Progress: func(rows int64) { atomic.AddInt64(&taken, rows) }}))
 		if err := errors.Join(sink.Take(ctx, split.PositionSpan{}, in), sink.WriteEmpty()); err != nil {
 			return lockstep.Fatal(err)
 		}
-		taken = sink.Taken()
 		_, err := sink.Commit()
 		return err
 	}}

@@ -81,8 +81,8 @@ type Orders struct {
 	Quit bool `json:",omitempty"`
 	// Deals come after its own work. It gives up any that later orders lack.
 	Deals []Deal `json:",omitempty"`
-	// WindUp says that it is to begin no further morsel, and to save its match flags without waiting for more keys.
-	WindUp bool `json:",omitempty"`
+	// WindUp says that it is to begin no further morsel. Settle follows, and has it save its match flags without waiting for more keys.
+	WindUp, Settle bool `json:",omitempty"`
 	// Stop ends its step at once.
 	Stop bool `json:",omitempty"`
 	// Successor says that its rank has had another worker in this round.

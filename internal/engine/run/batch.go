@@ -151,7 +151,7 @@ func (b *batch) answered(l *lookup.Lookup, morsel split.Span, w lookup.Wave) {
 
 // Take writes a morsel, if that is still wanted, and seals it if it can.
 func (b *batch) Take(ctx context.Context, at split.PositionSpan, in op.Rows) (err error) {
-	task := slices.IndexFunc(b.tasks, func(t plan.Deal) bool { return t.Morsel.Position() == at })
+	task := b.next + slices.IndexFunc(b.tasks[b.next:], func(t plan.Deal) bool { return t.Morsel.Position() == at })
 	wanted, skipped := false, b.tasks[b.next:task]
 	b.orders.change(func(o *plan.Orders) {
 		if wanted = b.wants(o, task); wanted {

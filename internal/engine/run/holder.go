@@ -180,7 +180,7 @@ func (s *rankRound) undecided() plan.Ranges {
 func (h *holder) settle(ctx context.Context) (err error) {
 	at, undecided, heardAll := h.find(plan.Deciding), h.among(h.undecided()), true
 	if h.lookup != nil && len(undecided) > 0 {
-		waiting, end := h.orders.until(ctx, func(o *plan.Orders) bool { return o.WindUp })
+		waiting, end := h.orders.until(ctx, func(o *plan.Orders) bool { return o.Settle })
 		defer end()
 		select {
 		case <-h.lookup.HeardAll():

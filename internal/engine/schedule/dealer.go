@@ -60,8 +60,8 @@ type Dealer struct {
 	// refused says that the planner must see a worker's result, so that nothing more is dealt.
 	refused bool
 	// ending is when no more rows were to be begun, and rested when most workers had ended their own work after that. Each is never until then.
-	ending, rested time.Duration
-	windsUp, stops bool
+	ending, rested          time.Duration
+	windsUp, settles, stops bool
 }
 
 const never = time.Duration(1 << 62)
@@ -170,7 +170,7 @@ func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Orders {
 }
 
 func (d *Dealer) orderOf(w *worker) plan.Orders {
-	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Stop: d.stops, Successor: w.successor}
+	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Settle: d.settles, Stop: d.stops, Successor: w.successor}
 	for _, t := range w.tasks {
 		if t.isDealt() {
 			o.Deals = append(o.Deals, t.deal)
@@ -193,9 +193,11 @@ func (d *Dealer) advance() {
 		d.buckets.deal()
 	}
 	windsUp := d.ending != never && d.rows.at >= 0 && !d.mayLoseFlags()
+	// Flags that were saved at once would lack the keys of a morsel that some worker begins before it gets that order.
+	settles := windsUp && (d.rows.areCovered() || d.refused || d.now-d.ending >= lastWords+d.latency)
 	stops := d.isOver()
-	if stops || windsUp && !d.windsUp {
-		d.windsUp, d.stops = windsUp, stops
+	if stops || windsUp && !d.windsUp || settles && !d.settles {
+		d.windsUp, d.settles, d.stops = windsUp, settles, stops
 		for _, w := range d.workers {
 			w.stale = true
 		}
@@ -246,7 +248,7 @@ func (d *Dealer) isOver() bool {
 		}
 	}
 	dispensable := d.mayLoseFlags()
-	if d.rested == never && (3*len(awaited) <= live || dispensable) {
+	if d.rested == never && (3*len(awaited) <= live && (d.settles || !d.windsUp) || dispensable) {
 		d.rested = d.now
 	}
 	if !d.refused && !d.buckets.areOver() {

@@ -364,7 +364,7 @@ func (w *paperWorker) bucketJobs(share int, buckets plan.Ranges, wanted func(boo
 	}
 	add(1, func() bool {
 		all := w.heard.Covers(positionsOf(planned.Scanned))
-		if !all && !w.orders.WindUp {
+		if !all && !w.orders.Settle {
 			return false
 		}
 		heard.Scanned = w.heard

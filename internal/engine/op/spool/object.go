@@ -3,7 +3,6 @@ package spool
 import (
 	"io"
 	"sync"
-	"sync/atomic"
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
@@ -63,7 +62,6 @@ type objects struct {
 	schema    *columnar.Schema
 	options   parquet.WriteOptions
 	mostIndex int
-	bytes     atomic.Int64
 
 	mu       sync.Mutex // for the rest, while a morsel is taken
 	position int64
@@ -92,7 +90,6 @@ func (s *section) Write(p []byte) (int, error) {
 	}
 	s.extents[len(s.extents)-1].Bytes += int64(len(p))
 	o.written += int64(len(p))
-	o.bytes.Add(int64(len(p)))
 	return o.out.Write(p)
 }
 

@@ -6,7 +6,6 @@ package spool
 
 import (
 	"context"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,7 +36,6 @@ type Sink struct {
 	consumers []op.Consumer
 	// flushes pass on the rows that the encoders or the dividers hold.
 	flushes []func() error
-	taken   atomic.Int64
 
 	// origin is the position that the source's unit 0 would have. next is where the last morsel ended, if any has begun.
 	origin, next int64
@@ -60,7 +58,7 @@ func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, sch
 	}
 	s := &Sink{ordered: p.Ordered, origin: o.Position}
 	s.objects = &objects{begin: func() *lockstep.ScratchWriter { return r.Scratch(ctx) }, schema: schema, options: options, mostIndex: room / 8, open: make([]*section, parts)}
-	s.want = op.Want{Last: true, GroupBytes: options.GroupBytes, Progress: o.Counting(&s.taken)}
+	s.want = op.Want{Last: true, GroupBytes: options.GroupBytes, Progress: o.Progress}
 	var writes []func(*columnar.Batch) error
 	for i := range streams {
 		c := op.Consumer{Take: stream.WithoutRejected(func(b *columnar.Batch) error { return writes[i%lanes](b) })}
@@ -105,12 +103,6 @@ func (s *Sink) flush() error {
 	}
 	return all.Wait()
 }
-
-// Taken returns how many of the source's rows it is done with. It is goroutine-safe.
-func (s *Sink) Taken() int64 { return s.taken.Load() }
-
-// Bytes returns how many it has encoded so far, sent or not. It is goroutine-safe.
-func (s *Sink) Bytes() int64 { return s.objects.bytes.Load() }
 
 // Flush starts to send what is encoded, if that is worth a request. It is for when the next morsel is not ready.
 func (s *Sink) Flush() {

@@ -3,7 +3,6 @@ package write
 
 import (
 	"context"
-	"sync/atomic"
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
@@ -29,21 +28,11 @@ type Options struct {
 	Progress func(rows int64)
 }
 
-// Counting returns a Progress that also adds the rows to taken.
-func (o *Options) Counting(taken *atomic.Int64) func(rows int64) {
-	return func(rows int64) {
-		if taken.Add(rows); o.Progress != nil {
-			o.Progress(rows)
-		}
-	}
-}
-
 // A Sink is a plan.Write as an op.Sink: a file, or one for each directory. It must be committed or discarded.
 type Sink struct {
 	files     *hive.Writer
 	want      op.Want
 	consumers []op.Consumer
-	taken     atomic.Int64
 	// position is that of the Options, or negative if there is no order. The open files go on at next.
 	position, next int64
 }
@@ -77,7 +66,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		// Some readers of a table know only the encodings that its own writers use.
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: named(w.Unique), Repeated: named(w.Repeated), GroupBytes: o.GroupBytes, Metadata: metadata, FooterChecksum: true},
 	})}
-	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Counting(&s.taken)}
+	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Progress}
 	for range o.Streams {
 		one := &lane{Stream: s.files.NewStream()}
 		c := op.Consumer{Take: stream.WithoutRejected(unrounded(w.Unrounded, into.fitting(one.Write))), Done: one.Flush, Groups: one.Stream}
@@ -99,15 +88,6 @@ func (s *Sink) Take(ctx context.Context, at split.PositionSpan, in op.Rows) erro
 	}
 	return in.Read(ctx, s.want, s.consumers...)
 }
-
-// Taken returns how many of the source's rows it is done with. It is goroutine-safe.
-func (s *Sink) Taken() int64 { return s.taken.Load() }
-
-// Bytes returns how many its files have so far, sent or not. It is goroutine-safe.
-func (s *Sink) Bytes() int64 { return s.files.Bytes() }
-
-// Flush starts to send what the files hold, where that is worth a request. It is for when the next morsel is not ready.
-func (s *Sink) Flush() { s.files.Flush() }
 
 // CanSeal is as a hive.Writer's, like the next three. They are for the time between two Takes.
 func (s *Sink) CanSeal() bool { return s.files.CanSeal() }
