@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"lockstep/test/promises"
@@ -69,7 +70,9 @@ func (s *harness) succeedWithSealsOfTheDead(round int) trial.Result {
 	close(released)
 	s.check(err)
 	result := s.succeed(r)
-	s.requireSealOfTheDead()
+	if !slices.Contains(s.flags, "shuffle") { // There a successor may seal the same buckets again, and the later seal counts.
+		s.requireSealOfTheDead()
+	}
 	return result
 }
 

@@ -115,16 +115,20 @@ func (j leftoverJob) stories() map[string]scenario {
 			s.succeed(s.start())
 		}},
 	}
-	if j.needsFlags() { // Rank 5's are lost with it, so another round tells its buckets the keys again.
-		stories["deaths-in-the-next-round"] = stalled(killedLate, next.kill(1, "began"), next.kill(2, "shuffled"), next.kill(5, "stepped"), next.kill(4, "finished"))
-		stories["takeovers-in-the-next-round"] = stalled(killedLate, on("opened", round+1, killSelf), onNth("accepted", round+1, 2, killSelf))
-		stories["resumed-in-the-next-round"] = scenario{faults: []string{killedLate}, script: func(s *harness) {
-			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-0-", round))()
-			r, wait := s.startHeld(hold{event: "began", round: round + 1, spare: 1})
+	if j.needsFlags() { // Rank 5 gets no other worker, so another round must tell its buckets the keys again.
+		frozen := func(faults ...string) scenario {
+			return scenario{faults: append(faults, of5("shuffled", freezeSelf)), flags: noSpareQuota}
+		}
+		stories["deaths-in-the-next-round"] = frozen(next.kill(1, "began"), next.kill(2, "shuffled"), next.kill(3, "stepped"), next.kill(4, "finished"))
+		stories["takeovers-in-the-next-round"] = frozen(on("opened", round+1, killSelf), onNth("accepted", round+1, 2, killSelf))
+		resumed := frozen()
+		resumed.script = func(s *harness) {
+			r, wait := s.startHeld(hold{event: "began", round: round + 1})
 			wait()
 			s.kill(r)
 			s.succeed(s.start())
-		}}
+		}
+		stories["resumed-in-the-next-round"] = resumed
 	}
 	return stories
 }
@@ -138,19 +142,20 @@ func (j leftoverJob) allKilledAndOneStaysLate() scenario {
 }
 
 // forgottenLeaving has the others seal their shares while ranks 5 and 6 have new workers. Rank 5's then dies with the
-// coordinator, and the others as they seal what the next one deals. So some seals are forgotten, and some outlive their workers.
+// coordinator, and the others as the next one deals. So some seals are forgotten, and some outlive their workers.
 func (j leftoverJob) forgottenLeaving() scenario {
 	round, others := j.round(), workers-2
 	sealed := func(nth int, what string) string { return onNth("sealed", round, nth, `"do": "kill", `+what) }
 	return j.withTables(scenario{faults: []string{
 		fmt.Sprintf(`{"on": {"event": "shuffled", "round": %d, "rank": 5}, "do": "kill-silently", "ranks": [5, 6]}`, round),
 		sealed(others, `"role": "coordinator"`), sealed(others, `"ranks": [0, 5]`),
-		sealed(workers+1, `"ranks": [0, 1, 2, 3, 4, 6, 7]`),
+		onNth("opened", round, 2, `"at": "300ms", "do": "kill", "ranks": [0, 1, 2, 3, 4, 6, 7]`),
 	}, script: func(s *harness) {
 		released := make(chan struct{})
 		defer close(released)
 		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-			if r.Op == "put" && strings.Contains(r.Key, fmt.Sprintf("/state/5/%d.", round)) && s.count(func(e promises.Event) bool { return e.Kind == "took_over" }) < 2 {
+			itsRows := r.Op == "part" && strings.Contains(withoutPosition(r.Key), fmt.Sprintf("part-00005-%04d-0-", round))
+			if itsRows || r.Op == "put" && strings.Contains(r.Key, fmt.Sprintf("/state/5/%d.", round)) && s.count(func(e promises.Event) bool { return e.Kind == "took_over" }) < 2 {
 				<-released
 			}
 			return s3proxy.None
@@ -183,7 +188,7 @@ func (j leftoverJob) withTables(sc scenario) scenario {
 		order, key = "i", "i"
 	}
 	tables.left, tables.right = tables.left+order, fmt.Sprintf(tables.right, key)
-	sc.s3, sc.tables, sc.flags = true, tables.make, slices.Concat(leftoverFlags, []string{"--topology", j.topology})
+	sc.s3, sc.tables, sc.flags = true, tables.make, slices.Concat(leftoverFlags, []string{"--topology", j.topology}, sc.flags)
 	return sc
 }
 
