@@ -88,7 +88,8 @@ func (j leftoverJob) losingFlags(plan string) scenario {
 			s.requireUnmatchedRows(s.succeedLocally(s.start()))
 			verdict, err := s.Judge()
 			s.check(err)
-			if !slices.Contains(verdict.Told, 4) {
+			// In a shuffle, others may join its rows once more instead, and save the flags that they have set.
+			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.hasLeft(3, 2)) {
 				s.Errorf("keys were told again in the rounds %v of %q", verdict.Told, verdict.Labels)
 			}
 		},

@@ -294,7 +294,7 @@ func onNth(kind string, round, nth int, what string) string {
 
 func allScenarios() map[string]scenario {
 	all := map[string]scenario{}
-	for _, group := range []map[string]scenario{workerFaults, networkFaults, routeFaults(), coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), closedFaults(), bucketFaults(), copyFaults(), limitFaults(), queryFaults(), spillFaults(), submitterFaults()} {
+	for _, group := range []map[string]scenario{workerFaults, networkFaults, routeFaults(), coordinatorFaults(), wholeJobFaults, storeFaults, stragglerFaults, platformFaults(), planFaults(), combinedFaults(), lastingFaults(), kindFaults(), fetchFaults(), drawnFaults(), spareFaults(), leftoverFaults(), closedFaults(), prefixFaults(), bucketFaults(), copyFaults(), limitFaults(), queryFaults(), spillFaults(), submitterFaults()} {
 		maps.Copy(all, group)
 	}
 	return all

@@ -246,9 +246,10 @@ func exchangedObject(fault func(string) error) scenario {
 				}
 			})
 		})
-		if s.succeed(s.start()).Redone == 0 {
-			s.Error("the damage was not noticed")
+		if redone := s.succeed(s.start()).Redone; redone > 0 {
+			s.Errorf("%d rounds were redone, where the frames could be sent again", redone)
 		}
+		once.Do(func() { s.Error("nothing was damaged") })
 	}}
 }
 

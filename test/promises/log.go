@@ -94,6 +94,7 @@ type stagedFile struct {
 	Object
 	Handle string
 	Rows   int64
+	Open   bool
 }
 
 // upload is the multipart upload in which the file waits on S3.
@@ -234,7 +235,11 @@ func (j *judge) follow(e *entry) bool {
 	h.entries, h.base[e.open] = append(h.entries, e), h.saves[e.open.Round-1]
 	if e.Next != nil && e.Next.Commit {
 		h.commit, h.firstCommit = e, cmp.Or(h.firstCommit, e)
+		j.Prefixes = 0
 		for _, f := range h.files {
+			if f.Open {
+				j.Prefixes++
+			}
 			h.committed[f.Key+" "+f.upload()] = cmp.Or(h.committed[f.Key+" "+f.upload()], e)
 			h.everCommitted[f.Key] = true
 		}

@@ -91,6 +91,8 @@ type Verdict struct {
 	Left []Leaving
 	// Outlived has a line for each seal with files that counts although its worker was gone when the round was saved.
 	Outlived []Leaving
+	// Prefixes counts the output's files that are only the beginning of what their worker may have written.
+	Prefixes int
 	// Told has those in which keys were sent again, for match flags that were lost.
 	Told []int
 	// Unread counts the rows that a committed job spooled, and gave to no later step. That is right

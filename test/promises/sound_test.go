@@ -208,7 +208,7 @@ func (s *fakeRecord) save(round int, next map[string]any) {
 		}
 		if round == 2 {
 			c["seals"] = []seal{{holder.Incarnation, []byte(noteOf(rank)), []string{partName(rank)}}}
-			c["files"] = []stagedFile{{Object{partName(rank), 4, hash("rows")}, fmt.Sprint("upload", rank, " mark"), 5}}
+			c["files"] = []stagedFile{{Object{partName(rank), 4, hash("rows")}, fmt.Sprint("upload", rank, " mark"), 5, false}}
 		}
 		checkpoints = append(checkpoints, c)
 	}
