@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,5 +97,20 @@ func TestAStepFailsIfItsFileEndsInNoSealOrInOneThatIsNeverSent(t *testing.T) {
 			return nil
 		}
 		failWith(t, locksteptest.Run(t, lockstep.Program{Name: "test", Step: step, Plan: keepLastOfEachFile}, locksteptest.Options{Ranks: 1}), "failed", reason)
+	}
+}
+
+func TestAPlanThatForgetsSealedFilesFailsTheJob(t *testing.T) {
+	program := lockstep.Program{Name: "forgetful", Step: func(ctx context.Context, r *lockstep.Round) error {
+		f, err := r.Output(ctx, ".txt")
+		if err != nil {
+			return err
+		}
+		return <-r.Seal(nil, f.End(0))
+	}, Plan: func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		return &lockstep.Plan{Commit: s.Round > 0}, nil
+	}}
+	if _, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait(); !strings.Contains(fmt.Sprint(err), "Keep is nil") {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -26,7 +26,7 @@ func (j judge) afterCrashes(t *testing.T, mostRounds int, text string) {
 			again, last := *s, next
 			again.Reports, again.Plan, again.Crashed = nil, last.Last(), true
 			if next, err = query.Program.Replan(ctx, &again); err == nil {
-				next.Discard, next.DiscardAll, next.SparedRounds = last.Discard, last.DiscardAll, last.SparedRounds
+				next.Keep, next.DiscardAll, next.SparedRounds = last.Keep, last.DiscardAll, last.SparedRounds
 			}
 		}
 		return next, err

@@ -146,13 +146,13 @@ func (j *job) takeResults(ctx context.Context) error {
 	if taken.mismatch != nil {
 		j.Totals.Mismatches = append(j.Totals.Mismatches, fmt.Sprintf("round %d: %v", s.Round, taken.mismatch))
 	}
-	j.plan.Keep = taken.Kept
+	j.plan.Keep = append([]int{}, taken.Kept...)
 	if !taken.anew && taken.shortage == nil {
 		p.watchLoading(results)
 		return nil
 	}
 	j.Totals.GivenUp++
-	if j.plan.Keep = nil; p.Progress.Written > 0 && p.writesOutput() {
+	if j.plan.Keep = []int{}; p.Progress.Written > 0 && p.writesOutput() {
 		j.plan.DiscardAll, j.plan.SparedRounds = true, p.After
 	}
 	if taken.shortage == nil {

@@ -587,7 +587,7 @@ func TestTheFilesOfARoundThatWasGivenUpAreDiscarded(t *testing.T) {
 			t.Errorf("round %d is of epoch %d, has %d rows done and keeps %v", h.saved.Round, h.task().Epoch, h.plan.Done, h.plan.Keep)
 		}
 	}
-	if _, err := h.next(t); err != nil || !h.plan.Commit || h.plan.Keep == nil {
+	if _, err := h.next(t); err != nil || !h.plan.Commit || len(h.plan.Keep) == 0 {
 		t.Errorf("the last plan keeps %v: %v", h.plan.Keep, err)
 	}
 }

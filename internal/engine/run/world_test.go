@@ -258,7 +258,7 @@ func (w *world) plan(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, 
 	p := new(lockstep.Plan)
 	if saved.Round > 0 {
 		results, seals := must(lockstep.DecodeAll[plan.Result](saved.Reports)), must(planner.DecodeSeals(saved.Seals))
-		p.Keep = must(w.progress.Take(seals)).Kept
+		p.Keep = append([]int{}, must(w.progress.Take(seals)).Kept...)
 		w.results, w.kept = append(w.results, results), append(w.kept, nil)
 		for _, at := range p.Keep {
 			w.kept[saved.Round-1] = append(w.kept[saved.Round-1], seals[at])
