@@ -98,6 +98,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [spilling-reviewed](spilling-reviewed.md): spilling was exact under faults, but killed the smallest workers; and what it costs.
 - [smaller-before-again](smaller-before-again.md): work that outlasts a worker, or kills it, is planned smaller before it is tried again.
 - [parts-that-fit-a-life](parts-that-fit-a-life.md): a join whose partitions take most of a life to load is spilled into smaller parts.
+- [work-by-the-piece](work-by-the-piece.md): seals, deals and a cover replace leaving, resting and leftover rounds.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [spools](spools.md): a rank keeps all parts of a spool in one object, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
@@ -129,6 +130,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [speed-of-functions](speed-of-functions.md): an automaton answers whether a pattern matches, and logarithms have their own kernels for their rounding.
 - [aggregates-without-order](aggregates-without-order.md): rows become records that sort, variances come from exact sums, and a quantile of a huge group takes two passes.
 - [subqueries-are-joins](subqueries-are-joins.md): subqueries, set operations and grouping sets are rewritten as joins and groupings, so the workers need no operator for them.
+- [nested-data](nested-data.md): a subquery over a row's own list becomes lambdas, and takes no join.
+- [windows](windows.md): a partition that is too large is cut into segments, which borrow summaries of each other.
 - [sql-sums-of-floats](sql-sums-of-floats.md): two fixed bins give the same bits in any order, for twice the time of plain addition.
 - [groups](groups.md): a table that finds a group by its hash and compares afterwards, and why combining shrinks but never stops.
 - [sorting](sorting.md): places that stay even between samples, for hot keys and long ones too.
