@@ -59,7 +59,7 @@ func StateKey(job wire.Job, run wire.Run, writer wire.Peer, attempt wire.Attempt
 
 // ExchangeKey returns the key of the nth object in which a worker leaves frames for others.
 func ExchangeKey(job wire.Job, run wire.Run, writer wire.Peer, n int64) string {
-	return fmt.Sprintf("%s%d/frames-%x-%x-%d", StatePrefix(job), writer.Rank, uint64(writer.Incarnation), uint64(run), n)
+	return fmt.Sprintf("%s%d/exchange-%x-%x-%d", StatePrefix(job), writer.Rank, uint64(writer.Incarnation), uint64(run), n)
 }
 
 // PutSuffix follows the StateKey of an object that belongs to no rank.
