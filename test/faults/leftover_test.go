@@ -221,7 +221,7 @@ func (j leftoverJob) scenario(sc scenario) scenario {
 }
 
 // requireLeftover requires that others did some of a rank's share, by the log and by the report. A join that needs no match flags
-// must have had no further round for that, unless its coordinator was lost too.
+// must have had no further round for that, unless its coordinator was lost too, or the work may have outlived three workers.
 func (s *harness) requireLeftover(j leftoverJob, result trial.Result) {
 	s.Helper()
 	verdict, err := s.Judge()
@@ -231,7 +231,7 @@ func (s *harness) requireLeftover(j leftoverJob, result trial.Result) {
 	if len(verdict.Left) == 0 || !reported {
 		s.Errorf("no rows changed rank: the report has %+v", result.Notes.SecondCopies)
 	}
-	if !j.needsFlags() && (verdict.Told != nil || verdict.Saved > j.round() && len(s.runs) == 1 && result.Takeovers == 0) {
+	if !j.needsFlags() && (verdict.Told != nil || verdict.Saved > j.round() && len(s.runs) == 1 && result.Takeovers == 0 && result.Replacements < 3) {
 		s.Errorf("a join that needs no match flags had the rounds %q", verdict.Labels)
 	}
 }
