@@ -56,7 +56,10 @@ func WatchInputs(s *lockstep.Saved, sources []listing.Source, partitionBy []stri
 
 // checkNames keeps the files of the last round from being published if an input would have one of them.
 func (j *job) checkNames() error {
-	files := j.Setting.saved.Files
+	files := slices.Clone(j.Setting.saved.Files)
+	for _, seal := range j.Setting.saved.Seals {
+		files = append(files, seal.Files...)
+	}
 	for _, r := range j.Reaches {
 		if at := slices.IndexFunc(files, r.Reads); at >= 0 {
 			return fmt.Errorf("the output's file %s would be a part of the input %s, and inputs are never written to: choose another output location", files[at], r.Input)
