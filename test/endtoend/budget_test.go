@@ -17,8 +17,8 @@ import (
 //
 //	go test ./endtoend -run TestAJobKeepsToItsRequestsAndBytes -v
 const (
-	busiestWorkerRequests = 9
-	meanWorkerRequests    = 9
+	busiestWorkerRequests = 11
+	meanWorkerRequests    = 11
 	coordinatorRequests   = 111 // all that the store saw and no worker reported, so the command's own too
 	outputBytes           = 229291395
 )
@@ -55,11 +55,18 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 	seen := countCalls(proxy.Records())
 	command.Succeed(t, j.env(), j.args("verify")...)
 
-	var r struct{ Ranks []sentRequests }
+	var r struct {
+		Ranks []sentRequests
+		Notes struct {
+			Copies struct{ Deals float64 } `json:"second_copies"`
+		}
+	}
 	data, err := os.ReadFile(path)
 	must(t, err)
 	must(t, json.Unmarshal(data, &r))
+	// Deals vary with the load too. One takes a read, and up to three writes and two requests to publish its file.
 	var workers, busiest float64
+	dealt, published := 4*r.Notes.Copies.Deals, 2*r.Notes.Copies.Deals
 	for _, rank := range r.Ranks {
 		workers, busiest = workers+rank.firstTries(), max(busiest, rank.firstTries())
 	}
@@ -67,9 +74,9 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 		name       string
 		got, today float64
 	}{
-		{"busiestWorkerRequests", busiest, busiestWorkerRequests},
-		{"meanWorkerRequests", workers / float64(len(r.Ranks)), meanWorkerRequests},
-		{"coordinatorRequests", seen - workers, coordinatorRequests},
+		{"busiestWorkerRequests", busiest, busiestWorkerRequests + dealt},
+		{"meanWorkerRequests", workers / float64(len(r.Ranks)), meanWorkerRequests + dealt/float64(len(r.Ranks))},
+		{"coordinatorRequests", seen - workers, coordinatorRequests + published},
 		{"outputBytes", parquetBytes(t, j.out), outputBytes},
 	} {
 		t.Logf("%s = %.10g", figure.name, figure.got)

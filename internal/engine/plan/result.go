@@ -28,6 +28,8 @@ type Result struct {
 	Marks [Marks]time.Duration `json:",omitzero"`
 	// SecondCopies are the work that it has asked for twice: at most MostSecondCopies lines.
 	SecondCopies []SecondCopy `json:",omitempty"`
+	// Deals counts those that it was given.
+	Deals int `json:",omitempty"`
 	// Sample comes from one rank of a sampling round.
 	Sample *Sample `json:",omitempty"`
 }

@@ -162,6 +162,8 @@ type secondCopies struct {
 	// Work has the largest few of each round, up to mostCopyLines. Unlisted counts the rest, which the sums include.
 	Work     []copyLine `json:"work,omitempty"`
 	Unlisted int        `json:"unlisted,omitempty"`
+	// Deals counts the morsels and the runs of buckets that workers were given of other shares, whoever was first with them.
+	Deals int `json:"deals"`
 }
 
 const mostCopyLines, mostCopyLinesAtOnce = 100, 20
@@ -199,6 +201,7 @@ func (s *secondCopies) addRequests(round int, results []plan.Result) {
 	var lines []copyLine
 	places := map[CopyCause]int{}
 	for _, r := range results {
+		s.Deals += r.Deals
 		for _, c := range r.SecondCopies {
 			cause := CopyCause{round, c.Of, c.What, c.Why}
 			if _, ok := places[cause]; !ok {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lockstep"
 	"lockstep/internal/engine/plan"
@@ -20,6 +21,7 @@ type orders struct {
 	mu      sync.Mutex
 	last    plan.Orders
 	changed chan struct{} // closed and replaced at each change
+	deals   atomic.Int64  // that have been taken
 }
 
 func newOrders() *orders {
@@ -105,6 +107,7 @@ func (o *orders) eachDeals(ctx context.Context, morsels bool, do func([]plan.Dea
 		}) || ctx.Err() != nil {
 			return nil
 		}
+		o.deals.Add(int64(len(deals)))
 		for _, d := range deals {
 			taken[d.ID] = true
 		}

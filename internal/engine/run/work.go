@@ -83,7 +83,7 @@ func (s *rankRound) work(ctx context.Context) error {
 	if successor, _ := s.orders.hold(func(o *plan.Orders) bool { return o.Successor }); successor || s.newcomer {
 		s.result.Left = cmp.Or(s.result.Left, plan.Replaced)
 	}
-	if !s.result.Overflow.Any() {
+	if s.result.Deals = int(s.orders.deals.Load()); !s.result.Overflow.Any() {
 		s.result.Overflow.Set = s.denied
 	}
 	return err

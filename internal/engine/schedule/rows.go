@@ -333,7 +333,7 @@ func (r *rowDealer) estimate() (o outlook) {
 			if !r.isToDo(part) {
 				continue
 			}
-			if o.horizon += part.weight * o.pace / float64(max(live, 1)); part.eta > (dealLatency + leastGain).Seconds() {
+			if o.horizon += part.weight * o.pace / float64(max(live, 1)); part.eta > 2*leastGain.Seconds() {
 				o.late = append(o.late, part)
 			}
 		}
