@@ -134,8 +134,9 @@ func (h *holder) standIn(ctx context.Context) error {
 // sealBuilt seals the counts of the round's Filling, which are all that it takes if no later round needs the rows.
 func (h *holder) sealBuilt() {
 	if at := h.filling(h.buckets.ID); at >= 0 {
-		seal, known := h.sealOf(at), false
-		if seal.Done, known = h.buckets.Built(h.among(h.Work[at].Buckets)); known {
+		if done, known := h.buckets.Built(h.among(h.Work[at].Buckets)); known {
+			seal := h.sealOf(at)
+			seal.Done = done
 			h.say(seal)
 		}
 	}

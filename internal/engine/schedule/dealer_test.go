@@ -71,11 +71,11 @@ func TestAFaultCostsOnlyItsPartOfTheWorkAndNoRound(t *testing.T) {
 	}
 }
 
-func (r *run) slow(rank int, times time.Duration) {
+func (r *run) slow(rank int, times int) {
 	w := r.workers[rank]
-	w.cost *= times
+	w.cost *= time.Duration(times)
 	for _, j := range slices.Concat(w.lanes[:]...) {
-		j.left *= times
+		j.left *= time.Duration(times)
 	}
 }
 

@@ -79,8 +79,8 @@ func (q *request) unmarshal(data []byte) error {
 	readFields(in, &q.Link)
 	readFields(in, &q.From, &q.To, &q.Total, &q.Offset, &q.End, &q.Sum, &q.Asked, &q.Limit, &insists, &skips)
 	for _, s := range [...]*split.Span{&q.Morsel, &q.Before} {
-		s.From = int64(in.Number())
-		s.To = s.From + int64(in.Number())
+		s.From = in.Number()
+		s.To = s.From + in.Number()
 	}
 	if int(skips) > len(data) {
 		return errMalformed
