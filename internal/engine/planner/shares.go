@@ -79,11 +79,15 @@ func (p *step) waveBytes(w work) float64 {
 	const mostlyWritten = 0.9 // A rank that writes less of what it reads waits for its downlink.
 	read := w.rows[skew.Probe] * p.tables[skew.Probe].Stored
 	written, _ := p.written(w)
+	most := float64(largestWave)
+	if rate := float64(p.saved.LinkRate); rate > 0 && read > float64(p.saved.LinkBurst) {
+		most = min(max(rate*longestWave, sealedWave), largestWave)
+	}
 	if !p.slowLink() || written < mostlyWritten*read || written <= 2*float64(p.saved.LinkBurst) {
-		return largestWave
+		return most
 	}
 	part := float64(p.saved.LinkRate) * p.saved.PartInterval(p.ranks()).Seconds()
-	return min(max(part*read/written, smallestWave), largestWave)
+	return min(max(part*read/written, smallestWave), most)
 }
 
 // waves cuts a rank's slice of the probe table into so many. The uplink waits for the first,
@@ -102,8 +106,11 @@ func (p *step) waves(slice split.Span, w work) []split.Span {
 const (
 	// largestWave of stored bytes is fetched in under a second. A rank's cores wait for its first wave, and its link for the last, whichever is the limit.
 	largestWave = 64 * plan.MiB
-	// smallestWave holds however slow the link is, since each wave asks for its keys again and sends every rank a request.
+	// smallestWave is worth its cost: each wave asks for its keys again, and sends every rank a request.
 	smallestWave = 24 * plan.MiB
+	// But while a round's first wave comes and its last goes, a link is used one way. So a wave takes a
+	// slow link at most longestWave seconds, as long as it has sealedWave bytes, whose output is enough for a seal.
+	longestWave, sealedWave = 3, 8 * plan.MiB
 	// largestFetch keeps the wait for a rank's first rows short.
 	largestFetch = 128 * plan.MiB
 	// A row group that a rank shares is fetched whole if that wastes at most wasteShare of the
