@@ -51,7 +51,7 @@ func TestWhatAWorkerHasSealedCountsAfterItsDeathAndTheRestDoesNot(t *testing.T) 
 	var out string
 	result := killing(t, program, 1, func(ctx context.Context, r *lockstep.Round, job *locksteptest.Job) error {
 		from, _ := strconv.Atoi(string(<-r.Orders()))
-		f, err := r.OutputAt(ctx, int64(from), ".txt")
+		f, err := r.Output(ctx, ".txt")
 		if out = job.Out; err != nil {
 			return err
 		}
