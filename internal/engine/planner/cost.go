@@ -353,7 +353,7 @@ func (p *step) rounds(w work) int {
 		if p.isCrowded(w) { // which has no memory to spare if fewer rows stay where they are
 			light.Sides[skew.Probe].Pilot.Hot = 0
 		}
-		sent := w.rows[skew.Build] * p.shuffledBytes(skew.Build) + light.probeBytesSent(w)
+		sent := w.rows[skew.Build]*p.shuffledBytes(skew.Build) + light.probeBytesSent(w)
 		n = max(n, sent/max(p.replayRoom(w), leastSent))
 	}
 	// A round takes a row at least. Even tables with none may be asked for a build round and a probe round.
