@@ -14,7 +14,7 @@ type wayward struct {
 	befell func(recovery)
 	seals  []lockstep.Seal
 	// With a high speed, a worker that is some milliseconds behind loses its work to others.
-	speed time.Duration
+	speed int64
 	// After so many seals the round's time is up, and after so many a new dealer takes over. Zero is never.
 	timeUp, takeover int
 	origin           time.Duration
@@ -27,7 +27,7 @@ func (f *faults) dealer(s *lockstep.Saved, deal func(*lockstep.Saved) (lockstep.
 	if own == nil || f.rounds <= 0 {
 		return own, err
 	}
-	d := &wayward{Dealer: own, anew: func() (lockstep.Dealer, error) { return deal(s) }, speed: oneOf[time.Duration](f.random, 1, 10, 100, 100)}
+	d := &wayward{Dealer: own, anew: func() (lockstep.Dealer, error) { return deal(s) }, speed: oneOf[int64](f.random, 1, 10, 100, 100)}
 	d.befell = func(how recovery) {
 		f.probes.note("  %s after %d seals", how, len(d.seals))
 		f.probes.locked(func() { f.probes.stepOf(taskOf(s.Plan.Common)).recoveries[how] = true })
@@ -41,14 +41,16 @@ func (f *faults) dealer(s *lockstep.Saved, deal func(*lockstep.Saved) (lockstep.
 	return d, nil
 }
 
-func (d *wayward) clock(now time.Duration) time.Duration { return now*d.speed - d.origin }
+func (d *wayward) clock(now time.Duration) time.Duration {
+	return now*time.Duration(d.speed) - d.origin
+}
 
 func (d *wayward) Sealed(now time.Duration, s lockstep.Seal) (err error) {
 	d.seals = append(d.seals, s)
 	news := d.seals[len(d.seals)-1:]
 	if len(d.seals) == d.takeover {
 		d.befell(newDealer)
-		news, d.origin = d.seals, now*d.speed
+		news, d.origin = d.seals, now*time.Duration(d.speed)
 		d.Dealer, err = d.anew()
 	}
 	if len(d.seals) == d.timeUp {
