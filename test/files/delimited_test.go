@@ -156,3 +156,18 @@ func TestWorkersLeaveEachOtherBookmarksInAGzipFileUntilTheJobEnds(t *testing.T) 
 		t.Error("a finished job has left some")
 	}
 }
+
+func TestAFilterLeavesOutTheFilesOfOtherPartitions(t *testing.T) {
+	p := newPlace(t, false)
+	p.write("d/n=1/a.csv", []byte("k,x\n1,1.5\n2,\n"))
+	p.write("d/n=__HIVE_DEFAULT_PARTITION__/a.csv", []byte("k,x\n3,2.5\n"))
+	cut := texttest.Gzip(1<<16, []byte("k,x\n"+strings.Repeat("4,1\n", 500_000)))
+	p.write("d/n=2/cut.csv.gz", cut[:len(cut)-1])
+	p.write("r.csv", []byte("k\n1\n2\n3\n4\n"))
+	for where, keys := range map[string]string{"n < 2 AND x > 1": "[1]", "n IS NULL": "[3]", "n = 1 AND x IS NULL": "[2]", "n = 7": "[]"} {
+		want := "SELECT unnest(" + keys + "::BIGINT[])"
+		p.gives(want, "sql", "--table", "t="+p.url("d"), "--workers", "1", "SELECT k FROM t WHERE "+where)
+		p.gives(want, "join", "--left", p.url("d"), "--right", p.url("r.csv"), "--on", "k", "--workers", "1", "--left-columns", "k", "--left-where", where)
+	}
+	p.fails("it is cut short", "sql", "--table", "t="+p.url("d"), "--workers", "1", "SELECT k FROM t WHERE n = 1 OR x > 9")
+}

@@ -102,6 +102,29 @@ func (t *Table) weighText() error {
 	return nil
 }
 
+// pruneText is Prune for a table that has all its fields. It goes by the partition values, so a file stays or goes whole.
+func (t *Table) pruneText(mayPass func(int, Bounded) []bool) error {
+	for i := range t.Files {
+		f := &t.Files[i]
+		constants, err := t.constants(f.File)
+		if err != nil {
+			return err
+		}
+		if len(constants) > 0 {
+			t.keep(f, slices.Repeat(mayPass(1, partitionBounds(constants)), len(f.Groups)))
+		}
+	}
+	return nil
+}
+
+// partitionBounds are a text file's partition values, by field, as the Bounded of one row group.
+type partitionBounds map[int][]byte
+
+func (p partitionBounds) Bounds(field int) []columnar.Bounds {
+	value, isKnown := p[field]
+	return []columnar.Bounds{{Nulls: value == nil, Values: !isKnown || value != nil, NaNs: !isKnown, Least: value, Greatest: value}}
+}
+
 // keepFirstText is KeepFirst. It can go only by the rows that Inspect has seen.
 func (t *Table) keepFirstText(rows int64) {
 	for i, f := range t.Files {

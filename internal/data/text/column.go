@@ -63,12 +63,11 @@ func columnsOf(schema *columnar.Schema, leaves []int, l *Layout) (fields []*colu
 	return fields
 }
 
-func eachLeaf(columns []*column, do func(*column)) {
+func leavesOf(columns []*column) (leaves []*column) {
 	for _, c := range columns {
-		for _, leaf := range c.leaves {
-			do(leaf)
-		}
+		leaves = append(leaves, c.leaves...)
 	}
+	return leaves
 }
 
 func (c *column) isWanted() bool { return len(c.leaves) > 0 }

@@ -198,9 +198,7 @@ type objects struct {
 }
 
 func newObjects(_ *File, fields []*column) parser {
-	table := &column{form: columnar.Struct, children: fields}
-	eachLeaf(fields, func(leaf *column) { table.leaves = append(table.leaves, leaf) })
-	return &objects{table: table}
+	return &objects{table: &column{form: columnar.Struct, children: fields, leaves: leavesOf(fields)}}
 }
 
 func (p *objects) parse(text []byte, rows []extent) error {

@@ -62,6 +62,8 @@ type Scan struct {
 	options ScanOptions
 	cutter  *cutter
 	entered bool
+	// parsers has those that chunks have done with. For thousands of columns, one takes longer to make than a chunk to read.
+	parsers sync.Pool
 }
 
 // Scan begins one.
@@ -84,7 +86,7 @@ func (s *Scan) Next() (chunk *Chunk, err error) {
 			chunk, err = c.next(s.options.ChunkBytes, s.options.ChunkBytes)
 		}
 		if err == nil && chunk.Rows() > 0 {
-			chunk.options = &s.options
+			chunk.options, chunk.parsers = &s.options, &s.parsers
 			return chunk, nil
 		} else if err == nil {
 			chunk.Close()
@@ -110,9 +112,16 @@ type Chunk struct {
 	origins []int64
 	options *ScanOptions
 
-	read    int // rows so far
-	columns []*column
-	parser  parser
+	parsers *sync.Pool
+
+	read int // rows so far
+	*filling
+}
+
+// A filling is a parser with its wanted leaves.
+type filling struct {
+	parser
+	leaves []*column
 }
 
 var extents = sync.Pool{New: func() any { return new([]extent) }}
@@ -143,20 +152,21 @@ func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, rows, bytes int) (i
 	if c.read == c.Rows() {
 		return 0, ErrEnd
 	}
-	if c.parser == nil {
-		c.columns = columnsOf(schema, leaves, c.file.Layout)
-		c.parser = c.file.grammar.parser(c.file, c.columns)
+	if c.read == 0 {
+		c.takeParser()
 	}
 	for i, leaf := range leaves {
 		b.Columns[i].Reset(&schema.Leaves[leaf])
 	}
-	eachLeaf(c.columns, func(leaf *column) { leaf.out = &b.Columns[leaf.place] })
+	for _, leaf := range c.leaves {
+		leaf.out = &b.Columns[leaf.place]
+	}
 	first, size := c.read, 0
 	for c.read < min(c.Rows(), first+rows) && size < bytes {
 		run, before := c.run(first+rows), size
 		err := checkEncoding(c.text, extent{run[0].from, run[len(run)-1].to})
 		if err == nil {
-			err = c.parser.parse(c.text, run)
+			err = c.parse(c.text, run)
 		}
 		if err == nil {
 			size = b.Size()
@@ -172,7 +182,18 @@ func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, rows, bytes int) (i
 			column.Def = column.Def[:0]
 		}
 	}
+	if c.read == c.Rows() {
+		c.parsers.Put(c.filling)
+		c.filling = nil
+	}
 	return c.read - first, nil
+}
+
+func (c *Chunk) takeParser() {
+	if c.filling, _ = c.parsers.Get().(*filling); c.filling == nil {
+		fields := columnsOf(c.options.Schema, c.options.Leaves, c.file.Layout)
+		c.filling = &filling{c.file.grammar.parser(c.file, fields), leavesOf(fields)}
+	}
 }
 
 func (c *Chunk) explain(ctx context.Context, err error) error {

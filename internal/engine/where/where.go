@@ -14,7 +14,6 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
-	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/meaning"
@@ -118,7 +117,7 @@ func (f *Filter) Reject(rows []int32, b *columnar.Batch) []int32 {
 
 // MayPass reports for each row group of a file whether its statistics and the
 // file's partition values leave it open that a row passes.
-func (f *Filter) MayPass(v *parquet.View) []bool {
+func (f *Filter) MayPass(v table.Bounded) []bool {
 	bounds := make([][]columnar.Bounds, len(f.fields))
 	for i, field := range f.fields {
 		bounds[i] = v.Bounds(field)
@@ -139,7 +138,7 @@ func Prune(ctx context.Context, t *table.Table, expression string) ([]int, error
 	if err != nil {
 		return nil, err
 	}
-	return filter.Fields(), t.Prune(ctx, filter.MayPass)
+	return filter.Fields(), t.Prune(ctx, func(_ int, of table.Bounded) []bool { return filter.MayPass(of) })
 }
 
 // CheckMeanings refuses what Prune would, for a worker that has only each field's refusals.

@@ -70,7 +70,7 @@ func prune(ctx context.Context, t *table.Table, filter *expr.Expr) error {
 	if err != nil {
 		return err
 	}
-	return t.Prune(ctx, func(v *parquet.View) []bool { return pruner.MayPass(len(v.File.Groups), expr.StatisticsOf(v)) })
+	return t.Prune(ctx, func(groups int, of table.Bounded) []bool { return pruner.MayPass(groups, expr.StatisticsOf(of)) })
 }
 
 type rowGroup struct {
