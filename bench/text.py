@@ -64,7 +64,7 @@ def csv(lockstep: str) -> None:
         subprocess.run(["gzip", "-1", "-c", plain], check=True, stdout=packed)
     for title, name in {"plain": plain, "bgzip": bgzip(plain), "gzip": "z.csv.gz"}.items():
         query = EVERY_COLUMN.replace("FROM t", f"FROM '{name}'")
-        rival = f"import duckdb; duckdb.sql('SET threads = 4; SET enable_progress_bar = false'); print(*duckdb.sql({query!r}).fetchone(), sep='\\t')"
+        rival = f"import duckdb; duckdb.sql('SET threads = 4; SET enable_progress_bar = false'); print(*duckdb.sql({query!r}).fetchall()[0], sep='\\t')"
         ours = [lockstep, "sql", "--workers", "2", "--table", f"t={name}", EVERY_COLUMN]
         compare(f"CSV, {title}, CPU seconds", ours, [sys.executable, "-c", rival], same_answer=True)
 

@@ -1,4 +1,4 @@
-// Package input gives each rank of a program its share of a Parquet table, as a join would read it: with the
+// Package input gives each rank of a program its share of a table, as a join would read it: with the
 // same URLs, columns, filters and refusals. Every row goes to exactly one rank, the same in every round and on
 // every worker, from the versions that the files had when the job began.
 //

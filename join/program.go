@@ -1,4 +1,4 @@
-// Package join is an exact equi-join of two Parquet tables, as an ordinary lockstep program. It is a thin
+// Package join is an exact equi-join of two tables, as an ordinary lockstep program. It is a thin
 // front for internal/engine, which plans it, schedules it and runs it. docs/join.md explains how.
 package join
 

@@ -1,4 +1,4 @@
-// Package query runs one SQL query on Parquet tables, as an ordinary lockstep program. It is a thin
+// Package query runs one SQL query on some tables, as an ordinary lockstep program. It is a thin
 // front for internal/engine, as package join is. docs/sql.md has the language.
 package query
 

@@ -19,7 +19,7 @@ func joinCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "join",
-		Short: "Join two Parquet tables",
+		Short: "Join two tables",
 		Long: `Join writes SELECT * FROM left JOIN right USING (keys) to OUT as Parquet. The output
 is complete and exact once OUT/_SUCCESS exists.
 
@@ -29,6 +29,8 @@ no partner. A semi join gives the left rows that have one, and an anti join the 
 A URL is a directory of Parquet files, one file, or s3://bucket/prefix with the
 usual AWS settings. An input may also be a glob, or @FILE: a local file with one
 URL a line, each followed by any partition values as tab-separated name=value.
+Its files may be text instead: CSV, TSV, JSON lines, VCF, BED, GTF or GFF3, plain or
+gzipped. Options follow its name, as in 'a.txt#delim=;&types=id:string': see docs/text.md.
 The same command run again resumes an unfinished job, and reports a finished one,
 unless an input file has been added, changed or removed since.`,
 		Example: `  lockstep join --left data/variants --right data/samples --on sample_id --out joined

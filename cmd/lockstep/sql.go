@@ -21,7 +21,7 @@ func sqlCommand() *cobra.Command {
 	args := query.Args{Tables: map[string]query.Table{}}
 	cmd := &cobra.Command{
 		Use:   `sql ("SELECT ..." | --file FILE)`,
-		Short: "Run a query on Parquet tables",
+		Short: "Run a query on tables of Parquet or text",
 		Long: `Sql prints the result of one SELECT. With --out it writes that as Parquet, which is
 complete and exact once OUT/_SUCCESS exists. DESCRIBE gives a table's columns.
 

@@ -26,7 +26,7 @@ func verifyCommand() *cobra.Command {
 		Short: "Check that an output is exactly the join of two tables",
 		Long: `Reads both inputs and every row of the output, with none of the join's code, and
 checks the rows, the schema, the statistics, and the files, counts and hashes in _SUCCESS.
-It runs in this process, or with --workers as a job of its own.
+It runs in this process, or with --workers as a job of its own. The inputs must be Parquet.
 
 Exit status: 0 the output is right, 1 it is wrong, 2 it could not be checked, or the verdict not printed.`,
 		Example: `  lockstep verify --left data/variants --right data/samples --on sample_id --out joined`,

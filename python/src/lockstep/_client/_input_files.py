@@ -13,20 +13,21 @@ from lockstep._store._urls import canonical
 WILDCARD = re.compile(r"[*?[{]")
 # An escaped character, a class, a ** that is a whole step, or any other character.
 GLOB_PART = re.compile(r"\\.|\[(?:\\.|[^]\\])+]|(?<![^/{,])\*\*(?:/|$)|.", re.DOTALL)
+TEXT_OPTIONS = re.compile(r"#(format|types|names|dates|null|delim|quote|header|skip|empty|comment)=[^/]*$")
 MEANINGS = {"**/": "(?:.*/)?", "**": ".*", "*": "[^/]*", "?": "[^/]", "{": "(?:"}
 MEANINGS_IN_BRACES = MEANINGS | {",": "|", "}": ")"}
 
 
 class Named:
     def __init__(self, names: Iterable[str]) -> None:
-        given = [name for name in names if "/_lockstep/" not in name]  # That was in memory.
+        given = [TEXT_OPTIONS.sub("", name) for name in names if "/_lockstep/" not in name]  # That was in memory.
         self._globs = [_split(name, found.start()) for name in given if (found := WILDCARD.search(name))]
         #: Each name as that of a file or a directory, and where the links lead that it takes in.
         self.paths = {canonical(path) for name in given for path in (name, *_links_in(name))}
 
     @classmethod
     def by(cls, argument: str) -> Self:
-        return cls(_listed(argument[1:]) if argument.startswith("@") else [argument])
+        return cls(_listed(TEXT_OPTIONS.sub("", argument[1:])) if argument.startswith("@") else [argument])
 
     def among(self, files: Sequence[str]) -> set[str]:
         """Returns those that it names of some canonical files, which are sorted."""
