@@ -17,7 +17,7 @@ import (
 
 // calls has those of each entry that are tried, with ; between them. @ is each of its names, and $ with a letter each column of one of the classes.
 var calls = map[expr.Op]string{
-	"and": "$b AND $b", "or": "$b OR $b", "not": "NOT $b", "is null": "$x IS NULL",
+	"and": "$b AND $b", "or": "$b OR $b", "not": "NOT $b", "is null": "$x IS NULL;$k ISNULL;$k NOTNULL",
 	"=": "$x = $x", "<>": "$x <> $x", "<": "$x < $x", "<=": "$x <= $x", ">": "$x > $x", ">=": "$x >= $x",
 	"in": "$x IN ($x, $x);$i NOT IN (1, 2);$s IN ('a', NULL)", "between": "$x BETWEEN $x AND $x",
 	"coalesce": "@($x, $x);@($x, $x, $x)", "nullif": "@($x, $x)", "least": "@($x, $x, $x)", "greatest": "@($x, $x, $x)", "[]": "$l[$k];list_extract($l, $k);array_extract($l, 1);list_element($l, 1);struct_extract({a: $k}, 'a')",
@@ -26,7 +26,7 @@ var calls = map[expr.Op]string{
 	"*": "$n * $n", "/": "$n / $n", "//": "$n // $n;$n // 2", "%": "mod($n, 3);$n % $n;$n % 2",
 	"abs": "@($n)", "round": "@($n);@($n, $k);@($n, 1);@($n, -1)",
 
-	"||": "$s || $s || $s;$x || 'a'", "like": "$s LIKE $s;$s LIKE '%b%'", "starts_with": "@($s, $s)", "length": "array_length($l);@($s);@($l)", "lower": "@($s)", "upper": "@($s)",
+	"||": "$s || $s || $s;$x || 'a'", "like": "$s LIKE $s;$s LIKE '%b%'", "starts_with": "@($s, $s)", "length": "array_length($l);@($s);@($l)", "lower": "@($s);$s.lower();($s || $s).lower().len()", "upper": "@($s)",
 	"substring": "@($s, $k);@($s, $k, $k);@($s, 2, 3)", "replace": "@($s, $s, $s)", "split_part": "@($s, $s, $k)",
 
 	"is distinct from": "$x IS DISTINCT FROM $x;$x IS NOT DISTINCT FROM NULL;$s IS DISTINCT FROM $k;$b IS TRUE;$n IS NOT FALSE", "if": "@($b, $x, $x)",
@@ -42,6 +42,11 @@ var calls = map[expr.Op]string{
 	"trim": "@($s);@($s, $s);trim(BOTH 'a' FROM $s);trim($s FROM $s)", "ltrim": "@($s);@($s, $s);trim(LEADING 'a' FROM $s)", "rtrim": "@($s);@($s, $s);trim(TRAILING FROM $s)",
 	"lpad": "@($s, $k, $s)", "rpad": "@($s, $k, $s)", "repeat": "@($s, $k)", "reverse": "@($s)", "translate": "@($s, $s, $s);@($s, 'abaé', 'éx')",
 	"ascii": "@($s)", "unicode": "@($s)", "chr": "@($i)", "hamming": "@($s, $s)", "levenshtein": "@($s, $s)", "md5": "@($x)", "sha256": "@($x)",
+
+	"printf": "@('%d|%5d|%-4d|%+06d|%%', $i, $k, $k, $k);@('%x', $k);@('%f|%8.2f|%-12.3e|%g|%.3g', $m, least($f, 1e30), $f, $n, $f);@('%s|%5s|%-5.2s|', $x, $s, $s)",
+	"format": "@('{} {{}}', $x);@('{:.2f}|{:05d}|{:8.1e}', $m, $k, $n)", "nested::VARCHAR": "$l::VARCHAR;CAST([$x, $x] AS VARCHAR);{'a b': [$s], c: $k}::VARCHAR;MAP {1: $x}::VARCHAR",
+	"regexp_extract_all":    `@($s, '[a-z]');@($s, '(a)|b', 1);@($s, '^.');@($s, '\pL+')`,
+	"regexp_split_to_array": `@($s, 'b');@($s, '[a,]+');@($s, 'A', 'i')`,
 
 	"ilike": "$s ILIKE $s;$s NOT ILIKE 'STRA%'", "like_escape": "$s LIKE $e ESCAPE '!';$s NOT LIKE $s ESCAPE ''", "ilike_escape": "$s ILIKE $e ESCAPE '!'",
 	"regexp_matches":    "@($s, $r);@($s, $r, 'i');@($s, $r, 's');@($s, $r, 'l');@($s, $r, 'ism c');$s ~ '^a.$';$s !~ 'b'",
@@ -64,7 +69,7 @@ var calls = map[expr.Op]string{
 	"list_sort": "@($l);@([$s, $s, $s]);@([$i, $i, $i])", "list_reverse_sort": "@($l);@([$t, $t, $t])", "list_distinct": "list_sort(@($l));list_sort(@([$s, $s, $s]))",
 	"list_count": "@($l)", "list_sum": "@($l);@([$i, $i, $i])", "list_avg": "@($l);@([$k, $k, $k])", "list_min": "@($l);@([$s, $s, $s])", "list_max": "@($l);@([$t, $t, $t])",
 
-	"list_median": "@($l);@([$k, $k, $k])", "list_bool_and": "@([$b, $b])", "list_bool_or": "@([$b, $b])",
+	"list_any_value": "@($l)", "list_string_agg": "@([$s, $s])", "list_median": "@($l);@([$k, $k, $k])", "list_bool_and": "@([$b, $b])", "list_bool_or": "@([$b, $b])",
 	"list_aggregate": "@($l, 'sum');@([$s, $s, $s], 'string_agg', '|');@([$x, $x], 'first');@($l, 'last');@([$k, $k, $k], 'quantile_cont', 0.3);@($l, 'list')",
 	"list_transform": "@($l, lambda x: x);@([$x, $x], lambda x, i: {x: x, i: i});@([$k, $k], lambda x: x + $k);@($l, lambda x, i: $l[i]);" +
 		"@(range($k % 5), lambda x: @(range(x), lambda y: x * y + $k));@([1, 2], lambda x: x * 2);[x || $s FOR x IN [$s, 'a'] IF x <> 'a'];[i FOR x, i IN $l IF x IS NULL]",

@@ -82,3 +82,23 @@ func TestListsAreMadeComparedAndWritten(t *testing.T) {
 			SELECT name, count(*) FROM t JOIN (VALUES ([1, 1], 'ones'), ([], 'none')) n(l, name) USING (l) GROUP BY name`)
 	})
 }
+
+func TestRowsInParenthesesAreComparedAndCounted(t *testing.T) {
+	agreesOnEach(t, `SELECT a FROM t WHERE (k, a) IN (SELECT k, a + 1 FROM u)
+		SELECT (k, a) = (1, 0), (k, a) < (2, 9), (k, a) IN ((1, 0), (NULL, 9)), (k, a) NOT IN ((2, 3)) FROM u
+		SELECT count(DISTINCT (k, a // 8)), count((k, a)) FROM u
+		SELECT t.a FROM t JOIN u ON (t.k, t.a // 3) = (u.k, u.a // 3)`)
+}
+
+func TestOtherSpellingsOfClauses(t *testing.T) {
+	agreesOnEach(t, `SELECT * FROM u NATURAL JOIN v
+		SELECT * FROM t NATURAL LEFT JOIN u
+		SELECT k, a FROM u UNION ALL BY NAME SELECT e, K FROM v UNION BY NAME SELECT 'x' AS s, 1 AS a
+		SELECT k FROM t EXCEPT ALL SELECT k FROM u EXCEPT ALL SELECT 1
+		SELECT nullif(k, 0) FROM t INTERSECT ALL (SELECT k FROM u UNION ALL SELECT k FROM u)
+		SELECT count(*) FROM (SELECT 1 FROM range(10000) EXCEPT ALL SELECT 1 FROM t)
+		WITH w AS MATERIALIZED (FROM t), x AS NOT MATERIALIZED (FROM w) SELECT n: a + 1, s.upper() FROM x
+		SELECT a FROM t ORDER BY a OFFSET 1 ROW FETCH FIRST 2 ROWS ONLY
+		SELECT k, percentile_cont(0.3) WITHIN GROUP (ORDER BY a), quantile_disc(a, [0.1, 0.9]) FILTER (k > 0) FROM t GROUP BY k
+		SELECT approx_count_distinct(k), approx_quantile(a, 0) FROM t`)
+}

@@ -72,6 +72,13 @@ func TestAPartitionMayBeLargerThanAWorker(t *testing.T) {
 	})
 }
 
+// The segments do not fit at once either, so several steps use one set of summaries.
+func TestSegmentsAreSpilled(t *testing.T) {
+	withTables(t, events(60_000), func(j judge) {
+		j.answersEach(t, locksteptest.Options{Ranks: 1, Memory: scarceMemory}, "SELECT id, count(x) OVER w, rank() OVER w, sum(x) OVER w FROM t WINDOW w AS (ORDER BY o)")
+	})
+}
+
 func TestAWindowsTiesGoByTheValuesOfTheRows(t *testing.T) {
 	withTables(t, events(12_000), func(j judge) {
 		for _, options := range []locksteptest.Options{{Ranks: 2}, {Ranks: 3, Memory: scarceMemory}} {

@@ -124,7 +124,7 @@ func init() {
 	define("", structural())
 	define("Logic and comparisons", logicFunctions())
 	define("Numbers", arithmeticFunctions(), mathematicalFunctions())
-	define("Strings", stringFunctions(), characterFunctions())
+	define("Strings", stringFunctions(), characterFunctions(), formatFunctions())
 	define("Patterns", patternFunctions())
 	define("Dates and times", calendarFunctions(), timeFormatFunctions())
 	define("Lists", listFunctions(), lambdaFunctions(), relistingFunctions())

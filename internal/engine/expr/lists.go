@@ -75,7 +75,7 @@ func listFunctions() []function {
 			bind: taking(2, 3, bindListAggregate), rewritten: true,
 		},
 		ofElements("count"), ofElements("sum"), ofElements("avg"), ofElements("min"), ofElements("max"), ofElements("median"),
-		ofElements("bool_and"), ofElements("bool_or"),
+		ofElements("bool_and"), ofElements("bool_or"), ofElements("any_value"), ofElements("string_agg"),
 	}
 }
 
@@ -194,7 +194,10 @@ func bindSearch(result Kind) func(*function, []*Expr) (*Expr, error) {
 
 // positionIn returns that of the ith value in the ith list, from 1, or else 0. A NULL equals a NULL.
 func positionIn(args []*vector, i int) int64 {
-	lists := args[0]
+	lists, elements, value := args[0], args[0].children[0], args[1]
+	if k := value.kind; !value.isNull(i) && len(elements.null) == 0 && !k.isBytes() && !k.isNested() && !k.isFloat() && !value.isWide() && !elements.isWide() {
+		return int64(slices.Index(elements.ints[lists.starts[i]:lists.ends[i]], value.ints[i]) + 1)
+	}
 	for at := lists.starts[i]; at < lists.ends[i]; at++ {
 		if compareValues(lists.children[0], at, args[1], i) == 0 {
 			return int64(at - lists.starts[i] + 1)

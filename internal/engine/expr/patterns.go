@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"regexp/syntax"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -42,6 +44,10 @@ func patternFunctions() []function {
 			[][]Kind{{Varchar, Varchar, Varchar}, {Varchar, Varchar, Varchar, Integer}}, extractMatches),
 		regexpFunction(Entry{Name: "regexp_replace", Usage: "regexp_replace(text, pattern, new[, options])", About: "The first match, or all with the option `g`. In `new`, `\\1` is the first group"},
 			[][]Kind{{Varchar, Varchar, Varchar, Varchar}}, replaceMatches),
+		regexpFunction(Entry{Name: "regexp_extract_all", Usage: "regexp_extract_all(text, pattern[, group])", About: "A list"},
+			[][]Kind{{List, Varchar, Varchar}, {List, Varchar, Varchar, Integer}}, listingParts((*matcher).allMatches)),
+		regexpFunction(Entry{Name: "regexp_split_to_array", Aliases: []Op{"string_split_regex", "str_split_regex"}, Usage: "regexp_split_to_array(text, pattern[, options])"},
+			[][]Kind{{List, Varchar, Varchar}}, listingParts((*matcher).betweenMatches)),
 	}
 }
 
@@ -55,8 +61,12 @@ func regexpFunction(entry Entry, signatures [][]Kind, start func(*matcher) (oper
 	prepare := func(e *Expr) (*matcher, error) { return newMatcher(e, len(signatures[0])-1) }
 	f.bind = func(f *function, args []*Expr) (*Expr, error) {
 		e, err := f.resolve(args)
-		if e != nil {
-			_, err = prepare(e)
+		if e == nil {
+			return nil, err
+		}
+		m, err := prepare(e)
+		if err == nil && e.Type.Kind == List {
+			e.Type, err = ListOf(Type{Kind: Varchar}), m.checkListable(e)
 		}
 		return e, err
 	}
@@ -179,6 +189,57 @@ func extractMatches(m *matcher) (operation, func(*vector, []*vector) int) {
 		}
 		return 0, 0
 	}), sharesBytes
+}
+
+// checkListable refuses the patterns for which DuckDB's lists follow from how it goes on after a match: those that can match nothing, or look at their context.
+func (m *matcher) checkListable(e *Expr) error {
+	if _, ok := e.Args[1].constantText(); !ok {
+		return errors.New("the pattern must be a constant string")
+	}
+	tree := must(syntax.Parse(m.last.String(), syntax.Perl))
+	looksAround := slices.ContainsFunc(must(syntax.Compile(tree.Simplify())).Inst, func(i syntax.Inst) bool { return i.Op == syntax.InstEmptyWidth })
+	switch {
+	case m.group > m.last.NumSubexp():
+		return fmt.Errorf("the pattern has no group %d", m.group)
+	case m.last.MatchString("") || looksAround && e.Op == "regexp_split_to_array":
+		return fmt.Errorf(`%s is not supported for a pattern that can match an empty string, or for splitting at ^, $ or \b: write + for *`, e.Op)
+	}
+	return nil
+}
+
+// listingParts makes a list of the ranges of each text that find adds. One that begins at -1 is NULL.
+func listingParts(find func(m *matcher, re *regexp.Regexp, s string, add func(from, to int))) func(*matcher) (operation, func(*vector, []*vector) int) {
+	return func(m *matcher) (operation, func(*vector, []*vector) int) {
+		return func(out *vector, args []*vector) {
+			parts := out.children[0]
+			parts.reset(Varchar, 0)
+			for i, start := range args[0].starts {
+				if out.starts[i] = parts.n; !out.isNull(i) {
+					find(m, m.regexp(args[1].text(i)), args[0].text(i), func(from, to int) {
+						parts.starts, parts.ends = append(parts.starts, start+max(from, 0)), append(parts.ends, start+max(to, 0))
+						parts.extend(int128{}, byte(mem.Bit(from < 0)))
+					})
+				}
+				out.ends[i] = parts.n
+			}
+			parts.data = args[0].data
+		}, nil
+	}
+}
+
+func (m *matcher) allMatches(re *regexp.Regexp, s string, add func(from, to int)) {
+	for _, match := range re.FindAllStringSubmatchIndex(s, -1) {
+		add(match[2*m.group], match[2*m.group+1])
+	}
+}
+
+func (m *matcher) betweenMatches(re *regexp.Regexp, s string, add func(from, to int)) {
+	done := 0
+	for _, match := range re.FindAllStringIndex(s, -1) {
+		add(done, match[0])
+		done = match[1]
+	}
+	add(done, len(s))
 }
 
 func checkReplacement(text string, re *regexp.Regexp) {

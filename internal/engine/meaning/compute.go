@@ -263,6 +263,9 @@ func castBy(build func(*expr.Expr, expr.Type) (*expr.Expr, error), e *expr.Expr,
 	if c := Of(e); to.Kind == expr.Varchar && (c.IsCoded() || c.IsSpan() && !c.IsScaled()) {
 		return nil, coded(c)
 	}
+	if to.Kind == expr.Varchar && e.Type.Children != nil {
+		return Call(expr.OpSpell, e)
+	}
 	e = proleptic(e)
 	cast, err := build(e, to)
 	if err != nil {

@@ -13,7 +13,11 @@ func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ *exp
 	values, keys, filter := t.parts()
 	written := expr.Aggregate{Op: expr.Op(t.text)}
 	for _, value := range values {
-		written.Args = append(written.Args, b.typed(value, g))
+		if value.kind == rowTerm && t.text == "count" {
+			written.Args = append(written.Args, b.row(value, g))
+		} else {
+			written.Args = append(written.Args, b.typed(value, g))
+		}
 	}
 	for i, key := range keys {
 		value, item := b.typed(key, g), t.call.order[i]

@@ -92,7 +92,16 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 		left, right = on.ontoEither(s.at, left, right)
 	}
 	merged := map[*term]bool{}
-	for _, name := range s.using {
+	using := s.using
+	for i := 0; s.natural && i < len(leftScope.columns); i++ {
+		if name := leftScope.columns[i].name; rightScope.candidates(name) != nil {
+			using = append(using, token{at: s.at, text: name})
+		}
+	}
+	if s.natural && using == nil {
+		refuse(s.at, "the sides of this NATURAL JOIN have no column in common")
+	}
+	for _, name := range using {
 		i, j := leftScope.place(name.at, name.text), rightScope.place(name.at, name.text)
 		if i < 0 || j < 0 {
 			refuse(name.at, "USING needs a column %q on both sides of the join", name.text)

@@ -44,7 +44,7 @@ func (p *parser) skipCall(at int) *term {
 var beforeValue = wordSet("select distinct where having by on and or not when then else case between ( [ = <> != < <= > >= + - * / // % ||")
 
 // ownSyntax has the words before a parenthesis that are no function of package expr.
-var ownSyntax = wordSet("exists cast try_cast extract between interval values unnest generate_subscripts grouping grouping_id rollup cube")
+var ownSyntax = wordSet("exists cast try_cast extract between interval values unnest generate_subscripts percentile_cont percentile_disc approx_count_distinct approx_quantile grouping grouping_id rollup cube")
 
 // search takes the next token, and notes it if it is a function or a keyword that is not supported.
 func (p *parser) search(before token) token {

@@ -53,6 +53,8 @@ func (s *speller) term(t *term) {
 		s.write("(lambda ", strings.Join(mapped(t.path, identifier), ", "), ": ", t.args, ")")
 	case windowTerm:
 		s.window(t)
+	case rowTerm:
+		s.write(`"row"(`, t.args, ")")
 	case namedTerm:
 		s.write(identifier(t.text), " := ", t.args)
 	case unnestTerm:

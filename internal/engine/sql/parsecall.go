@@ -2,6 +2,8 @@ package sql
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
@@ -22,6 +24,10 @@ func (p *parser) call() *term {
 		return parenthesized(p, func() *term { return p.cast(name.key == "try_cast") })
 	case "unnest", "generate_subscripts":
 		return p.unnest(t)
+	case "percentile_cont", "percentile_disc":
+		return p.percentile(t)
+	case "approx_count_distinct", "approx_quantile":
+		return p.exactly(t)
 	case "extract":
 		return parenthesized(p, p.extract)
 	case "substring":
@@ -33,7 +39,7 @@ func (p *parser) call() *term {
 	}
 	_, isWindowed := windowFunctions[t.text]
 	if _, ok := expr.AggregateFunction(expr.Op(t.text)); ok || isWindowed {
-		return p.aggregate(t)
+		return ofEachFraction(p.aggregate(t))
 	}
 	if f, _ := expr.Function(expr.Op(t.text)); !f.IsCalled(expr.Op(t.text)) {
 		p.lack(t.at, fmt.Sprintf("the function %.40q", name.text), aboutFunctions)
@@ -44,6 +50,53 @@ func (p *parser) call() *term {
 		t.text = "coalesce"
 	}
 	return t.over(args...)
+}
+
+// method parses a call whose first argument stands before it, with a dot.
+func (p *parser) method(first *term) *term {
+	name := p.label()
+	if f, _ := expr.Function(expr.Op(name.key)); !f.IsCalled(expr.Op(name.key)) {
+		p.lack(name.at, fmt.Sprintf("the function %.40q after a dot", name.text), aboutFunctions)
+		return p.skipCall(name.at)
+	}
+	rest := parenthesized(p, p.arguments)
+	t := function(name.at, name.key, append([]*term{first}, rest...)...)
+	if first.kind == nameTerm {
+		return t.spelledAs(first, ".", identifier(name.key), "(", rest, ")")
+	}
+	return t
+}
+
+// percentile parses what follows percentile_cont or percentile_disc.
+func (p *parser) percentile(t term) *term {
+	fraction := parenthesized(p, p.expression)
+	p.expect("within group ( order by")
+	item := p.orderItem()
+	if p.expect(")"); item.descending {
+		refuse(t.at, "%s is supported only in ascending order", t.text)
+	}
+	t.kind, t.text, t.call = aggregateTerm, strings.Replace(t.text, "percentile", "quantile", 1), &aggregateCall{values: 2}
+	return ofEachFraction(t.over(item.value, fraction)).spelledAs(t.text, "(", fraction, " ORDER BY ", item.value, item.spelled, ")")
+}
+
+// ofEachFraction makes a list of the quantiles of a call that has a list of fractions.
+func ofEachFraction(t *term) *term {
+	if !strings.HasPrefix(t.text, "quantile") || t.call.values != 2 || t.args[1].kind != functionTerm || t.args[1].text != "list_value" || t.args[1].args == nil {
+		return t
+	}
+	each := mapped(t.args[1].args, func(fraction *term) *term { return t.over(slices.Concat(t.args[:1], []*term{fraction}, t.args[2:])...) })
+	return term{kind: caseTerm, at: t.at}.over(operator(t.at, isNotNull, each[0]), function(t.at, "list_value", each...), null(t.at)).spelledAs(t)
+}
+
+// exactly parses the call of an approximate aggregate, and returns the exact one.
+func (p *parser) exactly(t term) *term {
+	written := p.aggregate(t)
+	exact := *written
+	exact.text, exact.call = "quantile_disc", new(*written.call)
+	if t.text == "approx_count_distinct" {
+		exact.text, exact.call.distinct = "count", true
+	}
+	return ofEachFraction(&exact).spelledAs(written)
 }
 
 func (p *parser) arguments() []*term {

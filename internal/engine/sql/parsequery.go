@@ -42,6 +42,14 @@ func (p *parser) queryAfter(q *query) *query {
 			if limited = true; !p.skip("all") {
 				rows = p.rowCount()
 			}
+		} else if !limited && p.skip("fetch") {
+			limited, rows = p.skip("next") || p.accept("first"), 1
+			if p.peek().kind == numberToken {
+				rows = p.rowCount()
+			}
+			if !limited || !p.skip("row only") && !p.accept("rows only") {
+				p.unexpected()
+			}
 		} else if !skips && p.accept("offset") {
 			q.offset, skips = p.rowCount(), true
 			_ = p.skip("rows") || p.skip("row")
@@ -59,8 +67,9 @@ func (p *parser) unions(first *query) *query {
 	for parts := 1; p.peek().key == "union" || p.peek().key == "except"; parts++ {
 		checkTables(p.peek().at, parts)
 		operator := p.setOperator()
-		if operator != open || operator == except { // The parts of one union get their types together.
-			q, open = &query{at: q.at, operator: operator, parts: []*query{q}}, operator
+		byName := strings.HasPrefix(operator, union) && p.skip("by name")
+		if operator != open || strings.HasPrefix(operator, except) || byName != q.byName { // The parts of one union get their types together.
+			q, open = &query{at: q.at, operator: operator, byName: byName, parts: []*query{q}}, operator
 		}
 		q.parts = append(q.parts, p.intersections(p.queryPart()))
 	}
@@ -82,10 +91,7 @@ func (p *parser) setOperator() string {
 		p.skip("distinct")
 		return operator
 	}
-	if operator != union {
-		refuse(t.at, "%s ALL is not supported: leave out ALL, or count the rows of each part with GROUP BY and compare the counts", operator)
-	}
-	return unionAll
+	return operator + " ALL"
 }
 
 // noLimit is more rows than any table has. Limits and offsets can be added up without an overflow.
@@ -119,6 +125,7 @@ func (p *parser) with() []withTable {
 			w.columns = p.columnNames()
 		}
 		p.expect("as")
+		_ = p.skip("materialized") || p.skip("not materialized") // It changes no answer.
 		w.query = parenthesized(p, p.query)
 		return w
 	})
@@ -178,6 +185,11 @@ func (p *parser) selectItem() selectItem {
 	if p.accept("*") {
 		return p.starOptions(selectItem{value: star})
 	}
+	if isName(p.peek()) && p.peekAt(1).key == ":" {
+		alias := p.next().text
+		p.next()
+		return selectItem{value: p.expression(), alias: alias}
+	}
 	item := selectItem{value: p.expression()}
 	if p.accept("as") || isName(p.peek()) && !suffixes[p.peek().key] {
 		item.alias = p.label().text
@@ -216,13 +228,16 @@ func (p *parser) joins() *source {
 	for joins := 1; ; joins++ {
 		j := &source{at: p.peek().at, left: left}
 		cross := p.skip("cross join")
+		j.natural = !cross && p.skip("natural")
 		if cross {
 			j.kind = Inner
-		} else if j.kind = p.joinKind(); j.kind == "" {
+		} else if j.kind = p.joinKind(); j.kind == "" && j.natural {
+			p.unexpected()
+		} else if j.kind == "" {
 			return left
 		}
 		checkTables(j.at, joins)
-		if j.right = p.source(); !cross && p.accept("using") {
+		if j.right, cross = p.source(), cross || j.natural; !cross && p.accept("using") {
 			j.using = p.columnNames()
 		} else if !cross {
 			p.expect("on")

@@ -55,13 +55,13 @@ func (p *parser) expect(keys string) {
 }
 
 const (
-	aboutJoins = "the joins are INNER, LEFT, RIGHT, FULL, SEMI and ANTI, with ON or USING, and CROSS JOIN and commas"
+	aboutJoins = "the joins are INNER, LEFT, RIGHT, FULL, SEMI and ANTI, with ON, USING or NATURAL, and CROSS JOIN and commas"
 	aboutStars = "list the columns"
 )
 
 // advice says what to write in place of keywords that DuckDB has.
 var advice = map[string]string{
-	"asof": aboutJoins, "natural": aboutJoins, "positional": aboutJoins,
+	"asof": aboutJoins, "positional": aboutJoins,
 	"rename": aboutStars,
 }
 
@@ -118,7 +118,7 @@ func (p *parser) label() token {
 }
 
 // afterList is what may follow a list. As in DuckDB, a comma before it is ignored.
-var afterList = wordSet(") ] } ; from where group having window qualify union intersect except order limit offset")
+var afterList = wordSet(") ] } ; from where group having window qualify union intersect except order limit offset fetch")
 
 // list parses one or more items with commas between them.
 func list[T any](p *parser, item func() T) []T {

@@ -29,7 +29,7 @@ var infixes = map[string]struct {
 	level int
 	op    expr.Op
 }{
-	"or": {orLevel, expr.OpOr}, "and": {andLevel, expr.OpAnd}, "is": {isLevel, expr.OpIsNull},
+	"or": {orLevel, expr.OpOr}, "and": {andLevel, expr.OpAnd}, "is": {isLevel, expr.OpIsNull}, "isnull": {isLevel, expr.OpIsNull}, "notnull": {isLevel, isNotNull},
 	"=": {comparisonLevel, expr.OpEqual}, "==": {comparisonLevel, expr.OpEqual}, "<>": {comparisonLevel, expr.OpNotEqual}, "!=": {comparisonLevel, expr.OpNotEqual},
 	"<": {comparisonLevel, expr.OpLess}, "<=": {comparisonLevel, expr.OpLessEqual}, ">": {comparisonLevel, expr.OpGreater}, ">=": {comparisonLevel, expr.OpGreaterEqual},
 	"not": {inLevel, expr.OpNot}, "in": {inLevel, expr.OpIn}, "between": {inLevel, expr.OpBetween}, "like": {level: inLevel},
@@ -76,7 +76,13 @@ func (p *parser) operators(loosest int) *term {
 			}
 			left = operator(t.at, infix.op, args...)
 		case isLevel:
-			left = p.is(left)
+			if t.key == "is" {
+				left = p.is(left)
+			} else if p.lexer.filter {
+				p.unexpected("IS NULL")
+			} else {
+				left = operator(p.next().at, infix.op, left)
+			}
 		case inLevel:
 			left = p.membership(left)
 		default:
@@ -107,7 +113,9 @@ func (p *parser) prefixed() *term {
 	}
 	value := p.primary()
 	for at := p.peek().at; ; at = p.peek().at {
-		if p.skip(".") {
+		if p.peek().key == "." && p.peekAt(2).key == "(" && p.skip(".") {
+			value = p.method(value)
+		} else if p.skip(".") {
 			value = term{kind: memberTerm, at: at, text: p.label().text}.over(value)
 		} else if p.skip("[") {
 			value = p.subscript(at, value)
@@ -203,6 +211,9 @@ func (p *parser) enclosed(at int) *term {
 		return scalar.over()
 	}
 	t := p.expression()
+	if p.skip(",") {
+		return term{kind: rowTerm, at: at}.over(append([]*term{t}, p.expressions()...)...)
+	}
 	if t.kind != subqueryTerm || t.text != scalarSubquery {
 		return t
 	}
@@ -244,7 +255,7 @@ func (p *parser) primary() *term {
 		return p.cases()
 	}
 	name := &term{kind: nameTerm, at: t.at, path: []string{p.name("an expression").text}}
-	for p.skip(".") {
+	for p.peekAt(2).key != "(" && p.skip(".") {
 		name.path = append(name.path, p.label().text)
 	}
 	return name

@@ -2,7 +2,9 @@ package sql
 
 import (
 	"slices"
+	"strings"
 
+	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/meaning"
 )
@@ -15,7 +17,7 @@ func (b *binder) combine(q *query, env environment) relation {
 	var parts []relation
 	for _, part := range q.parts {
 		r := b.query(part, env)
-		if parts = append(parts, r); len(r.names) != len(parts[0].names) {
+		if parts = append(parts, r); len(r.names) != len(parts[0].names) && !q.byName {
 			refuse(part.at, "the parts of %s need the same number of columns: this has %d, and the first has %d", q.operator, len(r.names), len(parts[0].names))
 		}
 	}
@@ -24,11 +26,15 @@ func (b *binder) combine(q *query, env environment) relation {
 		values[n] = slices.Clone(r.node.Columns())
 	}
 	names := parts[0].names
+	if q.byName {
+		names = byName(q, parts, values)
+	}
 	q = q.withoutAll(len(names))
 	for i := range names {
 		all.Out = append(all.Out, b.newColumn(uniteColumn(q, values, i)))
 	}
-	if q.operator == intersect || q.operator == except { // A further column says whether a row is of the first part.
+	operator, keepsCopies := strings.CutSuffix(q.operator, " ALL")
+	if operator != union { // A further column says whether a row is of the first part.
 		values[0], values[1] = append(values[0], expr.Bool(true)), append(values[1], expr.Bool(false))
 		all.Out = append(all.Out, b.newColumn(expr.Type{Kind: expr.Boolean}))
 	}
@@ -37,7 +43,7 @@ func (b *binder) combine(q *query, env environment) relation {
 	}
 	var node Node = all
 	if q.operator != unionAll {
-		node = b.asSet(q, all, len(names))
+		node = b.asSet(q.at, operator, keepsCopies, all, len(names))
 	}
 	keys, places := make([]*expr.Expr, len(q.order)), placesOf(names)
 	for i, item := range q.order {
@@ -52,23 +58,54 @@ func (b *binder) combine(q *query, env environment) relation {
 	return relation{sorted(node, q, keys), names}
 }
 
-// asSet returns one of each set of equal rows that the operator keeps.
-func (b *binder) asSet(q *query, all *UnionAll, width int) Node {
+// byName puts the values of each part in the order of the names that it returns, with NULL for those that the part lacks.
+func byName(q *query, parts []relation, values [][]*expr.Expr) (names []string) {
+	for n, r := range parts {
+		known := placesOf(names)
+		if len(placesOf(r.names)) < len(r.names) {
+			refuse(q.parts[n].at, "with BY NAME, the columns of each part need different names")
+		}
+		names = append(names, slices.DeleteFunc(slices.Clone(r.names), func(name string) bool { return known[columnar.LowerName(name)] != nil })...)
+	}
+	for n, r := range parts {
+		own, places := values[n], placesOf(r.names)
+		values[n] = mapped(names, func(name string) *expr.Expr {
+			if found := places[columnar.LowerName(name)]; found != nil {
+				return own[found[0]]
+			}
+			return expr.NullValue()
+		})
+	}
+	return names
+}
+
+// asSet returns one of each set of equal rows that the operator keeps, or as many copies of it as it keeps.
+func (b *binder) asSet(at int, operator string, keepsCopies bool, all *UnionAll, width int) Node {
 	g := &grouping{}
-	values := mapped(all.Out[:width], func(c *expr.Expr) *expr.Expr { return b.groupBy(q.at, g, c) })
-	ofOrigins := func(op expr.Op) *expr.Expr {
-		a, err := expr.NewAggregate(op, all.Out[width], nil)
-		check(q.at, err)
+	values := mapped(all.Out[:width], func(c *expr.Expr) *expr.Expr { return b.groupBy(at, g, c) })
+	if operator == union {
+		return b.project(g.over(all), values)
+	}
+	counts := mapped([]*expr.Expr{all.Out[width], call(at, expr.OpNot, all.Out[width])}, func(isOfPart *expr.Expr) *expr.Expr {
+		a, err := expr.NewAggregate("count", nil, isOfPart)
+		check(at, err)
 		return b.add(g, Call{Aggregate: a})
+	})
+	copies := call(at, map[string]expr.Op{intersect: "least", except: expr.OpSubtract}[operator], counts...)
+	rows := g.over(all)
+	switch {
+	case keepsCopies: // in two levels, so that no list is long
+		const most = 1 << 12
+		first := b.newColumn(positionType)
+		rows = &Unnest{Input: rows, Lists: []*expr.Expr{call(at, "range", number(0), copies, number(most))}, Out: []*expr.Expr{first}}
+		rest := call(at, "least", call(at, expr.OpSubtract, copies, first), number(most))
+		rows = &Unnest{Input: rows, Lists: []*expr.Expr{call(at, "range", rest)}, Out: []*expr.Expr{b.newColumn(positionType)}}
+	case operator == except:
+		rows = &Filter{rows, call(at, expr.OpEqual, counts[1], number(0))}
+	default:
+		rows = &Filter{rows, call(at, expr.OpGreater, copies, number(0))}
 	}
-	var conditions []*expr.Expr
-	switch q.operator {
-	case intersect:
-		conditions = append(conditions, ofOrigins("bool_or"), call(q.at, expr.OpNot, ofOrigins("bool_and")))
-	case except:
-		conditions = append(conditions, ofOrigins("bool_and"))
-	}
-	return b.project(filtered(g.over(all), conditions), values)
+	return b.project(rows, values)
 }
 
 // uniteColumn gives the ith value of each part of a query one type, and returns that.

@@ -33,7 +33,7 @@ func (s *speller) query(q *query) {
 		s.write(" ")
 	}
 	for i, part := range q.parts {
-		s.write(before(i, "(", " "+q.operator+" ("), part, ")")
+		s.write(before(i, "(", " "+q.operator+map[bool]string{true: " BY NAME"}[q.byName]+" ("), part, ")")
 	}
 	if q.single != nil {
 		s.selection(q.single)
@@ -87,7 +87,10 @@ func (s *speller) source(from *source) {
 	case from.kind != "":
 		s.write("(")
 		s.source(from.left)
-		if from.on == nil && from.using == nil {
+		if from.natural {
+			s.write(" NATURAL")
+		}
+		if from.on == nil && from.using == nil && !from.natural {
 			s.write(" CROSS JOIN ")
 		} else {
 			s.write(" ", strings.ToUpper(string(from.kind)), " JOIN ")

@@ -70,7 +70,11 @@ func (r resolver) resolveSubquery(t *term) *term {
 	if s.selects == nil {
 		s.selects = s.rows.Columns()
 	}
-	if t.text != existsSubquery && len(s.selects) != 1 {
+	if t.text == inSubquery && t.args[0].kind == rowTerm {
+		if len(s.selects) != len(t.args[0].args) {
+			refuse(q.at, "this subquery must have %d columns, and has %d", len(t.args[0].args), len(s.selects))
+		}
+	} else if t.text != existsSubquery && len(s.selects) != 1 {
 		refuse(q.at, "this subquery must have one column, and has %d", len(s.selects))
 	}
 	if bound.kind != listedTerm {
@@ -198,6 +202,15 @@ func (k *block) semiJoin(t *term) bool {
 	switch {
 	case s.total != nil, t.text == existsSubquery && s.keys == nil && s.onBoth == nil:
 		return false
+	case t.text == inSubquery && t.args[0].kind == rowTerm && kind == Semi:
+		for i, value := range t.args[0].args {
+			equality := (&subquery{at: s.at, selects: s.selects[i:]}).membership(expr.OpEqual, k.typed(value, nil))
+			if s.keys != nil && equality.Args[1].MayFail() {
+				conditions = append(conditions, equality)
+			} else {
+				join.LeftKeys, join.RightKeys = append(join.LeftKeys, equality.Args[0]), append(join.RightKeys, equality.Args[1])
+			}
+		}
 	case t.text == inSubquery:
 		value := k.typed(t.args[0], nil)
 		switch equality := s.membership(expr.OpEqual, value); {

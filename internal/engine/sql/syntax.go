@@ -13,6 +13,7 @@ type query struct {
 	single   *selection
 	parts    []*query
 	operator string
+	byName   bool
 	order    []orderItem
 	limit    *int64 // noLimit if there is only an OFFSET
 	offset   int64
@@ -79,6 +80,7 @@ type source struct {
 	left, right *source
 	on          *term
 	using       []token
+	natural     bool
 }
 
 // noFrom returns what a SELECT without FROM reads.
@@ -106,6 +108,7 @@ const (
 	extractTerm                   // text is the part
 	subqueryTerm                  // query, and text is its kind
 	groupingTerm                  // GROUPING(...)
+	rowTerm                       // values in parentheses
 	lambdaTerm                    // path has its parameters
 	parameterTerm                 // what the name of one is resolved to: text counts back from the innermost
 	namedTerm                     // text := its argument

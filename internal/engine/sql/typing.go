@@ -73,6 +73,8 @@ func (b *binder) condition(t *term, g *grouping) *expr.Expr {
 
 func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 	switch {
+	case t.kind == rowTerm:
+		refuse(t.at, "values in parentheses can only be compared, counted, or stand before IN (SELECT ...) as a condition of WHERE. For NOT IN, use NOT EXISTS. For a value, write {'a': x, 'b': y}")
 	case g == nil && t.kind == aggregateTerm && b.peeking:
 		return b.addCall(&grouping{columns: map[int]*expr.Expr{}}, t)
 	case g == nil && t.kind == aggregateTerm:
@@ -97,7 +99,11 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 		if arg.kind == lambdaTerm || arg.kind == namedTerm && t.text != string(expr.OpPack) {
 			refuse(arg.at, "%s does not take this kind of argument here", t.text)
 		}
-		args[i] = b.typeOf(arg, g)
+		if arg.kind == rowTerm && t.kind == operatorTerm {
+			args[i] = b.row(arg, g)
+		} else {
+			args[i] = b.typeOf(arg, g)
+		}
 	}
 	switch t.kind {
 	case subqueryTerm:
@@ -113,6 +119,11 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 		return meaning.Padded(e)
 	}
 	return e
+}
+
+// row returns values in parentheses as a struct.
+func (b *binder) row(t *term, g *grouping) *expr.Expr {
+	return call(t.at, expr.OpPack, mapped(t.args, func(arg *term) *expr.Expr { return b.typed(arg, g) })...)
 }
 
 var negations = map[expr.Op]expr.Op{notLike: expr.OpLike, notILike: expr.OpILike, isNotNull: expr.OpIsNull, notDistinct: expr.OpDistinct}

@@ -67,7 +67,7 @@ func (c *call) add(s *stretch, cuts []int32, first int32) error {
 		case part == 1:
 			err = c.states.Update(s.held, s.rows[a:b], groups[a-from:b-from])
 		default:
-			err = c.states.Merge(s.summaries.states(c.WindowCall), s.borrowed[a-own:b-own], groups[a-from:b-from])
+			err = c.states.Merge(s.summaries.states(c.nth), s.borrowed[a-own:b-own], groups[a-from:b-from])
 		}
 		if err != nil {
 			return err

@@ -14,6 +14,7 @@ type call struct {
 	frame        [2]bound
 	value, known *expr.Evaluator // of a NthValue. known is nil unless it ignores NULLs
 	states       *expr.States
+	nth          int // of the aggregates
 
 	// results has one field. Rows that have the same result may share it: places has that of each.
 	results *columnar.Batch

@@ -143,7 +143,6 @@ func (w *worker) fillSummaries(rows, cuts []int32, reaches []reach, end int32) e
 
 // Summaries are those of all segments. They do not depend on the order in which they were read. Goroutines may share them.
 type Summaries struct {
-	window *plan.Window
 	schema *columnar.Schema
 	all    *columnar.Batch
 	counts int // the first field after those of a row
@@ -156,7 +155,7 @@ type Summaries struct {
 
 // ReadSummaries reads what a Window gave that Summarizes. It stops once they take more than room, and they are then of no use.
 func ReadSummaries(ctx context.Context, w *plan.Window, rows op.Rows, room int64) (*Summaries, error) {
-	s := &Summaries{window: w, schema: rows.Schema(), all: columnar.NewBatch(rows.Schema())}
+	s := &Summaries{schema: rows.Schema(), all: columnar.NewBatch(rows.Schema())}
 	s.counts = len(s.schema.Fields) - len(w.SummaryTypes())
 	var passing []int32
 	err := rows.Read(ctx, op.Want{Last: true}, op.Consumer{Take: func(b op.Batch) error {
@@ -185,16 +184,10 @@ func ReadSummaries(ctx context.Context, w *plan.Window, rows op.Rows, room int64
 // Size returns about the bytes that they take.
 func (s *Summaries) Size() int64 { return int64(s.all.Size() + s.partitions.Size() + 4*s.all.Rows()) }
 
-// states returns the columns of an aggregate's.
-func (s *Summaries) states(of *expr.WindowCall) []columnar.Column {
-	field := s.counts + plan.SummaryCounts
-	for _, c := range s.window.Calls {
-		if c == of {
-			break
-		}
-		field += mem.Bit(c.Aggregate != nil)
-	}
-	return s.all.Columns[s.schema.Fields[field].First:s.schema.Fields[field].End]
+// states returns the columns of the nth aggregate's.
+func (s *Summaries) states(nth int) []columnar.Column {
+	f := s.schema.Fields[s.counts+plan.SummaryCounts+nth]
+	return s.all.Columns[f.First:f.End]
 }
 
 // borrow adds to the held segment the summaries of its first partition in earlier segments, and of its last in later ones.

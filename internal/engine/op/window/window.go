@@ -87,11 +87,13 @@ func (o *Operator) newWorker(want op.Want, to *stream.Out) (w *worker, err error
 	if w.together, err = expr.NewOrder(together, o.in); err != nil {
 		return nil, err
 	}
+	aggregates := 0
 	for _, c := range o.Calls {
 		prepared, err := newCall(c, o.Order, o.in)
 		if err != nil {
 			return nil, err
 		}
+		prepared.nth, aggregates = aggregates, aggregates+mem.Bit(c.Aggregate != nil)
 		w.calls = append(w.calls, prepared)
 	}
 	return w, w.prepare(&o.Window.Window, o.in, fields)
