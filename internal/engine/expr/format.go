@@ -14,7 +14,7 @@ func formatFunctions() []function {
 			Entry: e, fails: neverFails,
 			bind: taking(1, many, func(f *function, args []*Expr) (*Expr, error) { return bindFormat(f, fields, args) }),
 			kernel: func(e *Expr) operation {
-				return formatting(must(parseFormat(e.Args[0].Text, fields)))
+				return formatting(must(parseFormat(e.Args[0].Text, fields)), e.Op == "format")
 			},
 			bytes: func(out *vector, args []*vector) int { return copiesBytes(out, args) + out.n*len(args)*widestField },
 		}
@@ -100,8 +100,8 @@ func bindFormat(f *function, pattern *regexp.Regexp, args []*Expr) (*Expr, error
 	return e, nil
 }
 
-// formatting leaves it to package fmt, where that agrees with C.
-func formatting(fields []field) operation {
+// formatting leaves it to package fmt, where that agrees with C. With wordsOnLeft, nan and inf stand on the left of their width.
+func formatting(fields []field, wordsOnLeft bool) operation {
 	var formats, texts []string
 	for _, f := range fields {
 		if f.verb == "g" && f.precision == "" {
@@ -111,6 +111,9 @@ func formatting(fields []field) operation {
 		format := "%" + f.flags + f.width + f.precision + f.verb
 		if strings.Contains("s", f.verb) {
 			format = text + f.precision + "s"
+		}
+		if wordsOnLeft {
+			text = "%-" + f.width
 		}
 		formats, texts = append(formats, format), append(texts, text+"s")
 	}
