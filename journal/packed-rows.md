@@ -55,6 +55,7 @@ An unfinished job is resumed only by the build that began it, so no saved bucket
 | Prefetch instructions, and a short loop for a new word | 16, 17 | 21, 22 | 11, 11 | 10, 12 |
 | Three kernels in assembly, of which the first prefetches for the next block | 15, 12 | 20, 18 | 9, 9 | 9, 8 |
 
+The first kernel then got a prefetch of the hash that the second compares. On a busier machine that took a wave from 28, 20 and 19 to 20, 16 and 15.
 What is left is memory. `PREFETCHT1` was no better than `T0`, nor blocks of 64 keys than 256.
 
 A `Picker` found a partner's entry with two dependent loads, the second to see whether the first was stale. Entries are now counted over all row groups, so that one load tells: 0.48 s of the rig's profile became 0.15.
@@ -72,6 +73,9 @@ The rig on an S3 server, with plain Zipf keys, as the slice has them. Peak resid
 
 Collecting takes under 1% of the CPU, since the heap has few pointers. Touching fresh memory took up to a fifth, so the smaller heap is no slower.
 A file that was read before the plan came stayed in memory for the whole job, 39 MB, since nobody took its first four bytes, and a callback on the job's context referred to it.
+
+A rank fetches at most three morsels or 128 MiB ahead. On a flat link that changes nothing, since the downlink never gets so far: at 400 Mbit/s the rig took 10.5 to 10.8 s without the bound, 10.4 to 10.5 with it, and 560 to 580 MB either way.
+It is for a burst or a fast link, which would bring a rank's whole share at once.
 
 ## Smaller changes
 
