@@ -56,7 +56,7 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	switch took := slices.Max(p.saved.Took).Seconds(); {
 	case !isTimed || p.Progress.Stalled > 0: // Work that was left says nothing of how long it takes.
 	case p.Phase == probing && scanned > 0:
-		p.Pace.observeSealed(took, worst.Loading.Seconds(), float64(p.Progress.Done()-before)/float64(scanned))
+		p.Pace.observeSealed(p.life(), took, worst.Loading.Seconds(), float64(p.Progress.Done()-before)/float64(scanned))
 	default:
 		p.Pace.observe(p.life(), aim, took, worst.Loading.Seconds())
 	}

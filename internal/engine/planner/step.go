@@ -305,7 +305,7 @@ func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Sh
 		round.Left = round.Takes * time.Duration(rounds)
 	}
 	if w.endsByTheClock() && p.Progress.Planned.HasNewRows() { // Workers that have their buckets are of use while they live for a few waves.
-		round.Takes = min(round.Takes, duration(min(p.life()/5, schedule.RoundTime.Seconds())))
+		round.Takes = min(round.Takes, duration(min(p.life()/3, schedule.RoundTime.Seconds())))
 	}
 	if set := &p.Progress.Set; !p.Progress.Planned.HasNewRows() && set.ReflaggingHalvings+set.DecidingHalvings > 0 {
 		round.Takes, round.Left = 0, 0 // The cost function has been wrong about such rounds, so the last one is the better guess.

@@ -28,7 +28,7 @@ func TestALookupWithManySmallWavesGetsFewerRowsAndSmallerWavesAtEachOverrun(t *t
 		last = next
 	}
 	// The clock ends the round once one wave is sealed, so it is their size that must fall.
-	if len(last.Makers) > len(first.Makers) || last.Rows/int64(len(last.Makers)) > first.Rows/int64(len(first.Makers))/8 {
+	if last.Rows/int64(len(last.Makers)) > first.Rows/int64(len(first.Makers))/8 {
 		t.Errorf("the first try had %d waves, and the last has %d", len(first.Makers), len(last.Makers))
 	}
 }

@@ -217,7 +217,7 @@ func (d *Dealer) leastLife() time.Duration {
 	least := never
 	for _, w := range d.workers {
 		if w.isLive() && w.Left > 0 && d.Life > 0 {
-			least = min(least, w.Left-min(d.Life/10, longWait))
+			least = min(least, w.Left-min(d.Life/20+leastGain, d.Life/5, longWait))
 		}
 	}
 	return least
@@ -225,7 +225,7 @@ func (d *Dealer) leastLife() time.Duration {
 
 // isTimeUp is false until some rows count. A round that outlasts its workers without that is planned smaller.
 func (d *Dealer) isTimeUp() bool {
-	return d.rows.counted > 0 && (d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/4))
+	return d.rows.counted > 0 && (d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/8))
 }
 
 // isOver reports whether the round has nothing left that is worth waiting for.
