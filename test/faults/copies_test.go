@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -71,6 +72,9 @@ func (s *harness) hasLeft(round, rank int) bool {
 	return slices.ContainsFunc(verdict.Left, func(l promises.Leaving) bool { return l.Rank == rank && (round == 0 || l.Round == round) })
 }
 
+// wasDealt matches the note of a job in which a worker got work of another's share, even if only its match flags came to count.
+var wasDealt = regexp.MustCompile(`deals:[1-9]`)
+
 // losingFlags has the store take no match flags of rank 2 in the first of three probe rounds, after it has answered all
 // the others. Rank 6 is frozen for good in the second, and rank 4 killed in the third, so that heirs need their flags.
 func (j leftoverJob) losingFlags(plan string) scenario {
@@ -85,11 +89,12 @@ func (j leftoverJob) losingFlags(plan string) scenario {
 				}
 				return s3proxy.None
 			})
-			s.requireUnmatchedRows(s.succeedLocally(s.start()))
+			result := s.succeedLocally(s.start())
+			s.requireUnmatchedRows(result)
 			verdict, err := s.Judge()
 			s.check(err)
 			// In a shuffle, others may join its rows once more instead, and save the flags that they have set.
-			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.hasLeft(3, 2)) {
+			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.hasLeft(3, 2) && !wasDealt.MatchString(fmt.Sprint(result.Notes["second_copies"]))) {
 				s.Errorf("keys were told again in the rounds %v of %q", verdict.Told, verdict.Labels)
 			}
 		},

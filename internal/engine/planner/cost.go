@@ -283,9 +283,8 @@ func (p *step) inWaves(w work) work {
 	table, share := &p.tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Sides[skew.Probe].Rows, 1))
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
 	if w.phase == probing { // What a worker has not sealed when its life ends is lost.
-		const wavesInALife, leastInALife = 8 * firstSlowdown, 2 // The second even if that cuts row groups.
-		lives := p.lives(w)
-		w.waves = max(w.waves, int(min(wavesInALife*lives, groups)), int(min(leastInALife*lives, w.rows[skew.Probe], mostWaves)))
+		const wavesInALife = 4
+		w.waves = max(w.waves, int(min(math.Round(wavesInALife*p.Pace.Slowdown*p.workSeconds(w)/p.aim(w.phase)), groups)))
 	}
 	if p.wantsSmallWaves() {
 		w.waves = max(w.waves, int(min(math.Round(min(w.rows[skew.Probe]*p.tables[skew.Probe].Stored, p.roundInput(w))/p.waveBytes(w)), groups)))
@@ -324,13 +323,6 @@ const (
 // endsByTheClock reports whether a round can end at any time, and lose nothing.
 func (w work) endsByTheClock() bool { return w.plan == PlanLookup && w.phase == probing }
 
-// lives returns for how many lives of workers some work that ends by the clock is taken to be. Measured times do not go into it:
-// they have fixed costs, so that each smaller round would seem a reason for a smaller one still.
-func (p *step) lives(w work) float64 {
-	w.waves = 1
-	return math.Exp2(p.Pace.WaveHalvings) * p.workSeconds(w) / (lifeUsed * p.life())
-}
-
 // roundInput returns the most that a rank should read in a round.
 func (p *step) roundInput(w work) float64 {
 	if w.endsByTheClock() && p.writesOutput() && len(p.job.PartitionBy) == 0 {
@@ -342,15 +334,10 @@ func (p *step) roundInput(w work) float64 {
 // rounds returns how many it should take to do some work.
 func (p *step) rounds(w work) int {
 	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
-	if w.endsByTheClock() {
-		const mostLives = 4 // More than its workers are likely to do.
-		n = max(n, p.lives(w)/mostLives)
-	}
-	if !w.endsByTheClock() || p.Pace.Overruns > 0 { // Each round asks for its keys again, so a part of the rows costs more than its part of the time.
-		lives := p.Pace.Slowdown * (1 + p.Pace.ForWaves) / p.aim(w.phase)
-		parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
-		n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
-	}
+	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
+	lives := p.Pace.Slowdown * (1 + p.Pace.ForWaves) / p.aim(w.phase)
+	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
+	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.job.MinRounds == 0 || p.tables[skew.Probe].Spooled || !w.phase.reads(skew.Probe) {
 		n = max(n, p.storedBytes(w)/p.roundInput(w))
 	} else if probe := &p.Progress.Tables[skew.Probe]; !p.Progress.Behind && probe.Open == nil {

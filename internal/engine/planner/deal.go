@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"lockstep"
@@ -53,6 +54,7 @@ func (t *sideTable) beginsInSequential(rows split.Span) bool {
 
 // DealerOf returns the dealer of the round that p has last planned.
 func DealerOf(p *schedule.Progress, t schedule.Terms) lockstep.Dealer {
+	t.FirstID = rand.Uint64() >> 12
 	return &dealer{schedule.NewDealer(p, t), make([]schedule.Presence, p.Ranks)}
 }
 

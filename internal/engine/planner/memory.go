@@ -47,7 +47,7 @@ func (p *step) sizes(w work) plan.Sizes {
 	z := plan.Sizes{
 		Budget:     p.budget(),
 		Distinct:   int(p.Sides[skew.Probe].Pilot.distinct(w.waveRows())),
-		Waste:      int64(max(wasteShare*p.storedBytes(w)/p.cuts(w), wasteSeconds*float64(p.saved.LinkRate), leastWaste)),
+		Waste:      int64(max(wasteShare*p.storedBytes(w), wasteSeconds*float64(p.saved.LinkRate), leastWaste)),
 		Window:     part(96*crowded, max(scaled(4, 2*plan.MiB, 8*plan.MiB), 2*leastBatch)),
 		BatchRows:  max(4096, 16*p.partitions()),
 		BatchBytes: part(256, max(scaled(64, 512*plan.KiB, 4*plan.MiB), leastBatch)),

@@ -27,7 +27,7 @@ const (
 	mostHalvings, mostNetHalvings, mostRounds = 0.9, 4, 20
 )
 
-// pace keeps rounds that fill a set within a worker's life. Loading takes as long however small a round is, so it is counted apart. For the
+// pace keeps rounds within a worker's life. Loading takes as long however small a round is, so it is counted apart. For the
 // rest it corrects the cost function by one factor: each round is as much larger than the last as that was too short.
 type pace struct {
 	// Loading is the seconds that the slowest worker needed to get its partition and to reach its first row.
@@ -40,8 +40,6 @@ type pace struct {
 	Slowdown float64
 	// Halvings is how far rounds have shrunk since one last met its aim, and Overruns the tries at this one that outlasted their workers.
 	Halvings, Overruns float64
-	// WaveHalvings is how far overruns have shrunk the rounds that end by the clock, and their waves. Each that ends in good time undoes one.
-	WaveHalvings float64
 	// NetHalvings is how far rounds have shrunk and not grown again. A round that overran counts
 	// once, however many tries it took: one bad estimate does not show that shrinking is of no use.
 	NetHalvings float64
@@ -98,13 +96,12 @@ func (p *pace) observe(life, aim, took, loading float64) {
 	p.Loading = max(loading, p.Loading/2) // Its workers may not have been new.
 }
 
-// observeSealed is observe for a round that could not be too long, and has done some part of its rows.
-func (p *pace) observeSealed(life, took, loading, part float64) {
-	if part >= 1 && took < lifeUsed*life {
-		p.WaveHalvings = max(p.WaveHalvings-1, 0)
-	}
-	if part > 0 {
-		*p = pace{Slowdown: max(took-loading, took/10) / (p.Planned * min(part, 1)), Loading: max(loading, p.Loading/2), Planned: p.Planned, ForWaves: p.ForWaves, WaveHalvings: p.WaveHalvings}
+// observePart is observe for a round that the clock may have ended with only a part of its rows done.
+// If that was for want of life, much of the time went on rows that were read and never sealed, so the part says too little.
+func (p *pace) observePart(life, aim, took, loading, part float64) {
+	const leastPart = 0.7
+	if p.observe(life, aim, took+max(took-loading, 0)*(1/part-1), loading); took > lifeUsed*life {
+		p.Slowdown /= max(part, leastPart)
 	}
 }
 
@@ -112,6 +109,5 @@ func (p *pace) observeSealed(life, took, loading, part float64) {
 // have passed, so the next try has half of its rows. The one after has a quarter of those, and so on.
 func (p *pace) overran(aim float64) {
 	p.Overruns++
-	p.WaveHalvings += p.Overruns
 	p.Slowdown = math.Exp2(p.Overruns) * aim / p.Planned
 }

@@ -53,12 +53,12 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	} else if err != nil {
 		return t, err
 	}
-	switch took := slices.Max(p.saved.Took).Seconds(); {
-	case !isTimed || p.Progress.Stalled > 0: // Work that was left says nothing of how long it takes.
-	case p.Phase == probing && scanned > 0:
-		p.Pace.observeSealed(p.life(), took, worst.Loading.Seconds(), float64(p.Progress.Done()-before)/float64(scanned))
-	default:
-		p.Pace.observe(p.life(), aim, took, worst.Loading.Seconds())
+	if isTimed && p.Progress.Stalled == 0 { // Work that was left says nothing of how long it takes.
+		took, loading, part := slices.Max(p.saved.Took).Seconds(), worst.Loading.Seconds(), 1.0
+		if p.Phase == probing && scanned > 0 {
+			part = min(float64(max(p.Progress.Done()-before, 1))/float64(scanned), 1)
+		}
+		p.Pace.observePart(p.life(), aim, took, loading, part)
 	}
 	p.NeedsSampling = false // The routes are fixed now.
 	if build := &p.Progress.Tables[skew.Build]; !build.Unread() && build.Open == nil {

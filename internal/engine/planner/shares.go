@@ -91,14 +91,6 @@ func (p *step) waveBytes(w work) float64 {
 	return min(max(part*read/written, smallestWave), most)
 }
 
-// cuts returns among how many cuts through row groups a rank's waste is divided. Waves that are smaller than those each have their own.
-func (p *step) cuts(w work) float64 {
-	if t := p.tables[skew.Probe]; w.endsByTheClock() && w.waveRows()*float64(len(t.Catalog.Groups)) < float64(t.Rows) {
-		return float64(w.waves)
-	}
-	return 1
-}
-
 // waves cuts a rank's slice of the probe table into so many. The uplink waits for the first,
 // and everything else for the upload of the last, so those are halved if they are large.
 func (p *step) waves(slice split.Span, w work) []split.Span {

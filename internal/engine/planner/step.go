@@ -304,8 +304,8 @@ func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Sh
 	if probe := &p.Progress.Tables[skew.Probe]; p.Phase == probing && probe.Rounds > 0 && probe.Open == nil {
 		round.Left = round.Takes * time.Duration(rounds)
 	}
-	if w.endsByTheClock() && p.Progress.Planned.HasNewRows() { // Workers that have their buckets are of use while they live for a few waves.
-		round.Takes = min(round.Takes, duration(min(p.life()/3, schedule.RoundTime.Seconds())))
+	if w.endsByTheClock() {
+		round.Takes = min(round.Takes, schedule.RoundTime+duration(p.loading(p.Phase)))
 	}
 	if set := &p.Progress.Set; !p.Progress.Planned.HasNewRows() && set.ReflaggingHalvings+set.DecidingHalvings > 0 {
 		round.Takes, round.Left = 0, 0 // The cost function has been wrong about such rounds, so the last one is the better guess.

@@ -7,7 +7,7 @@ import (
 )
 
 // The answers for its heavy keys fill any wave, so each round has as many waves as it may.
-func TestALookupWithManySmallWavesGetsFewerRowsAndSmallerWavesAtEachOverrun(t *testing.T) {
+func TestALookupWithManySmallWavesGetsFewerRowsAndWavesAtEachOverrun(t *testing.T) {
 	h := withFixedCosts(t, 0, 0)
 	h.change(t, func(p *step) { p.job.Plan = PlanLookup })
 	for h.plan.Label != "probe" {
@@ -27,8 +27,7 @@ func TestALookupWithManySmallWavesGetsFewerRowsAndSmallerWavesAtEachOverrun(t *t
 		}
 		last = next
 	}
-	// The clock ends the round once one wave is sealed, so it is their size that must fall.
-	if last.Rows/int64(len(last.Makers)) > first.Rows/int64(len(first.Makers))/8 {
+	if len(last.Makers) > len(first.Makers)/2 {
 		t.Errorf("the first try had %d waves, and the last has %d", len(first.Makers), len(last.Makers))
 	}
 }

@@ -37,6 +37,8 @@ type Terms struct {
 	Pieces func(s split.Span) []plan.Piece
 	// IsRigid, if not nil, reports whether only a worker that has read the rows before a span can read it quickly.
 	IsRigid func(s split.Span) bool
+	// FirstID is where the names of its deals begin. It must be far from that of any earlier dealer of the round, since a worker takes each name once.
+	FirstID uint64
 	// Life is a worker's, and MaxRows the most that the round may write. Either may be zero.
 	Life    time.Duration
 	MaxRows int64
@@ -100,10 +102,10 @@ func NewDealer(p *Progress, t Terms) *Dealer {
 // dealCost returns the seconds that dealt rows take however few they are.
 func (d *Dealer) dealCost() float64 { return (dealLatency + d.latency).Seconds() }
 
-// newID names a deal. No earlier dealer of the round is likely to have used the name.
+// newID names a deal.
 func (d *Dealer) newID() uint64 {
-	d.lastID = max(d.lastID+1, uint64(d.now))
-	return d.lastID
+	d.lastID++
+	return d.FirstID + d.lastID
 }
 
 // meet returns a rank's record, once that is of some worker.

@@ -126,3 +126,19 @@ func TestARoundStopsOnceItHasWrittenTooManyRows(t *testing.T) {
 		t.Errorf("%d rows were written", w.p.Written)
 	}
 }
+
+// A worker passes over a deal whose ID it has had, and each dealer's clock begins at zero.
+func TestARoundEndsAlthoughTwoDealersHaveDealtAsTheyBegan(t *testing.T) {
+	for _, shuffle := range []bool{false, true} {
+		for second := 12 * time.Second; second < 40*time.Second; second += 2 * time.Second {
+			w := evenWorld(t, shuffle)
+			w.ranks, w.noSuccessors, w.tables[skew.Probe] = 3, true, w.tables[skew.Probe][:30]
+			w.script = func(r *run) {
+				once(time.Second, func(r *run) { r.workers[1], r.workers[2] = nil, nil })(r)
+				once(11*time.Second, (*run).takeOver)(r)
+				once(second, (*run).takeOver)(r)
+			}
+			w.finish(9)
+		}
+	}
+}

@@ -73,9 +73,10 @@ func (w *world) newRun(work []plan.Work, shares []plan.Share) *run {
 // takeOver begins a dealer, which has only the seals of the living.
 func (r *run) takeOver() {
 	r.dealerAt, r.dealer = r.now, NewDealer(r.p, Terms{
-		Life:   r.life,
-		Divide: func(s split.Span, n int) []split.Span { return r.tables[skew.Probe].Offsets().Divide(s, n, 0) },
-		Pieces: func(split.Span) []plan.Piece { return nil },
+		FirstID: r.Uint64() >> 12,
+		Life:    r.life,
+		Divide:  func(s split.Span, n int) []split.Span { return r.tables[skew.Probe].Offsets().Divide(s, n, 0) },
+		Pieces:  func(split.Span) []plan.Piece { return nil },
 	})
 	seals, effects := r.seals, r.effects
 	r.seals, r.effects = nil, nil
