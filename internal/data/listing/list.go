@@ -63,6 +63,8 @@ type File struct {
 	Section *Section `json:"section,omitempty"`
 	// Deleted are the rows that its line in a list takes away. Check sets it.
 	Deleted *parquet.Deletions `json:"deleted,omitempty"`
+	// Recuts are read in place of some of its chunks. The planner sets them.
+	Recuts []Recut `json:"recuts,omitempty"`
 	// Text is nil unless it is text. Package table sets it.
 	Text *text.Layout `json:"text,omitempty"`
 	// LargeFooter says that a worker has no room for many such footers, so none is read ahead or kept for long.
@@ -78,6 +80,12 @@ type Section struct {
 	// The index is Index, or if that is nil, so many Bytes of the object At some offset.
 	Index     []byte `json:",omitempty"`
 	At, Bytes int64  `json:",omitempty"`
+}
+
+// A Recut is one that has a job's scratch object to itself.
+type Recut struct {
+	parquet.Recut
+	Object lockstep.Scratch
 }
 
 // SmallFile is twice what is fetched in the hope that it holds a footer.

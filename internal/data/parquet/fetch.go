@@ -72,7 +72,7 @@ func (p *part) stream(column int, c *chunk) *pageStream {
 		return p.streams[column]
 	}
 	b := p.blocks[slices.IndexFunc(p.blocks, func(b response) bool { return b.holds(c.span) })]
-	return &pageStream{view: b.data[c.from-b.from : c.to-b.from]}
+	return &pageStream{chunk: c, view: b.data[c.from-b.from : c.to-b.from]}
 }
 
 func (p *part) release() {
@@ -185,11 +185,13 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 	columns.SetLimit(columnsAtOnce)
 	for i, leaf := range f.leaves {
 		c := new(g.chunk(leaf))
-		s := &pageStream{fetcher: f, spans: []span{c.span}}
+		s := &pageStream{fetcher: f, file: f.file, chunk: c, spans: []span{c.span}}
 		s.window = max(f.least, f.window/int64(2*len(f.leaves)), int64(float64(f.window)*float64(c.size())/float64(bytes)))
 		p.streams[i] = s
 		columns.Go(func() (err error) {
-			if pages := indexes[i]; len(pages) > 0 {
+			if r := f.file.recutOf(g, leaf); r != nil {
+				err = s.seekInRecut(r, from, to, g.Rows)
+			} else if pages := indexes[i]; len(pages) > 0 {
 				s.seekByIndex(c, pages, from, to, g.Rows)
 			} else {
 				if f.file.Schema.Leaves[leaf].MaxRep == 0 && g.portion(c.size(), from) > 4*cheapFetch {

@@ -64,6 +64,7 @@ type File struct {
 	blanks    unique.Handle[string] // says which leaves have no values, and how that is known
 	held      []response            // see Hold
 	shortened *shortened            // see Without
+	recuts    []recut               // see WithRecut
 	store     store.Store
 	object    store.Object
 }

@@ -16,6 +16,8 @@ import (
 // time. Pages between the dictionary and firstRow may be left out.
 type pageStream struct {
 	fetcher  *fetcher
+	file     *File // that has the bytes
+	chunk    *chunk
 	firstRow int64
 	promised []int64 // rows in each page to come, if an index was used
 	spans    []span  // not asked for yet
@@ -55,7 +57,7 @@ func (s *pageStream) seekByIndex(c *chunk, pages []format.PageLocation, from, to
 // seekByHeaders hops from header to header up to the page that holds a row.
 // In a repeated column a header does not tell the rows, so there it is no use.
 func (s *pageStream) seekByHeaders(c *chunk, row int64) error {
-	probe := pageStream{fetcher: s.fetcher, spans: []span{c.span}}
+	probe := pageStream{fetcher: s.fetcher, file: s.file, spans: []span{c.span}}
 	defer func() { mem.Put(probe.held) }()
 	dictionary, at := span{c.from, c.from}, c.from
 	for {
@@ -124,8 +126,8 @@ func (s *pageStream) request(size int64) {
 		s.spans = s.spans[1:]
 	}
 	s.expected -= next.size()
-	f := s.fetcher
-	s.ahead = start(&f.running, func() ([]byte, error) { return f.file.fetch(f.ctx, next) })
+	f, file := s.fetcher, s.file
+	s.ahead = start(&f.running, func() ([]byte, error) { return file.fetch(f.ctx, next) })
 }
 
 // more reports whether there are bytes beyond the view.
@@ -187,8 +189,7 @@ func (s *pageStream) outgrown(missing int64) bool {
 func (s *pageStream) fetchJoined(n int64) error {
 	next := &s.spans[0]
 	n = min(n, next.size())
-	file := s.fetcher.file
-	if err := file.store.ReadAt(s.fetcher.ctx, file.object, mem.Extend(&s.joined, int(n)), next.from); err != nil {
+	if err := s.file.store.ReadAt(s.fetcher.ctx, s.file.object, mem.Extend(&s.joined, int(n)), next.from); err != nil {
 		return fetchError{err}
 	}
 	next.from, s.expected = next.from+n, s.expected-n

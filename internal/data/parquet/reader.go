@@ -320,9 +320,8 @@ func (r *Reader) enterGroup() (err error) {
 	g := &groups[r.group]
 	r.stop = min(r.fetcher.to, g.First+g.Rows)
 	return r.each(func(c *columnReader, i int) error {
-		chunk := new(g.chunk(r.fetcher.leaves[i]))
-		in := r.part.stream(i, chunk)
-		c.start(chunk, in)
+		in := r.part.stream(i, new(g.chunk(r.fetcher.leaves[i])))
+		c.start(in.chunk, in)
 		return c.skip(r.row - g.First - in.firstRow)
 	})
 }

@@ -283,6 +283,9 @@ func (o *Opener) view(footer *parquet.File, f listing.File) (*parquet.View, erro
 	if err != nil {
 		return nil, err
 	}
+	for _, r := range f.Recuts {
+		footer = footer.WithRecut(r.Recut, &sectionStore{url: f.URL, object: r.Object, offsets: []int64{0}, starts: []int64{0, r.End}})
+	}
 	v, err := footer.ViewRenamed(own, o.whole, constants)
 	if err != nil {
 		return nil, err

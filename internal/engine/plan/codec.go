@@ -58,3 +58,11 @@ func linkSeconds(job lockstep.Saved, phases []lockstep.Phase) float64 {
 	job.LinkRate = 0
 	return (capped - job.Takes(phases...)).Seconds()
 }
+
+// ScratchCodec returns the codec for bytes that a worker with some memory writes for others to read.
+func ScratchCodec(memory int64) parquet.Codec {
+	if memory < smallWorker {
+		return parquet.Snappy
+	}
+	return parquet.Zstd
+}

@@ -3,6 +3,7 @@ package plan
 import (
 	"time"
 
+	"lockstep/internal/data/listing"
 	"lockstep/internal/engine/skew"
 )
 
@@ -28,6 +29,8 @@ type Result struct {
 	Marks [Marks]time.Duration `json:",omitzero"`
 	// SecondCopies are the work that it has asked for twice: at most MostSecondCopies lines.
 	SecondCopies []SecondCopy `json:",omitempty"`
+	// Recut has the file of each Uncut that it has done, with the result as its Recuts.
+	Recut []listing.File `json:",omitempty"`
 	// Sample comes from one rank of a sampling round.
 	Sample *Sample `json:",omitempty"`
 }

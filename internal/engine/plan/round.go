@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/data/listing"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/split"
 )
 
@@ -119,7 +120,18 @@ type Share struct {
 	Saved, Flags []Stored `json:",omitempty"`
 	// Footprint is about the memory that Saved takes, so that a rank need not load them to know whether they fit.
 	Footprint float64 `json:",omitempty"`
+	// Uncut is all that it has, in a round without Work.
+	Uncut []Uncut `json:",omitempty"`
 }
+
+// An Uncut is a chunk of which a rank should write the parquet.Recut.
+type Uncut struct {
+	File listing.File
+	parquet.ChunkID
+}
+
+// RecutPatience times Task.Takes into the round, a rank gives up those that are left.
+const RecutPatience = 3
 
 // A Morsel is some rows of a table, which may be none. Their numbers identify it, in every round and every kind of Work.
 type Morsel struct {

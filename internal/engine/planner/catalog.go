@@ -4,6 +4,7 @@ import (
 	"math"
 	"sort"
 
+	"lockstep/internal/data/listing"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
@@ -20,7 +21,8 @@ type catalog struct {
 	Footers  []table.FooterSize
 	FooterOf []int
 
-	sums *split.Offsets
+	sums   *split.Offsets
+	recuts map[string][]listing.Recut // the job's
 }
 
 func (c *catalog) offsets() *split.Offsets {
@@ -42,6 +44,7 @@ func (c *catalog) piecesFor(memory int64, spans ...split.Span) (pieces []plan.Pi
 			p := c.Files[i]
 			p.Span = split.Span{From: s.From, To: min(s.To, p.To)}
 			p.LargeFooter = p.LargeFooter || p.Section == nil && c.FooterOf != nil && c.Footers[c.FooterOf[i]].IsLarge(memory)
+			p.Recuts = c.recutsOf(&p)
 			pieces = append(pieces, p)
 			s.From = p.To
 		}

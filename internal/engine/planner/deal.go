@@ -20,7 +20,7 @@ func Deal(s *lockstep.Saved) (lockstep.Dealer, error) {
 		return nil, err
 	}
 	p := j.Step
-	if p.Phase == sampling || p.Phase == finishing || p.Phase == undoing {
+	if p.Phase == sampling || p.Phase == finishing || p.Phase == undoing || p.Phase == recutting {
 		return nil, nil
 	}
 	terms := schedule.Terms{

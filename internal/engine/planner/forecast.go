@@ -130,7 +130,9 @@ func (p *step) effort() effort {
 		}
 	}
 	after := *p
-	if after.NeedsSampling = false; p.nextPhase() == sampling {
+	after.Uncut = nil
+	isSampling := after.nextPhase() == sampling
+	if after.NeedsSampling = false; isSampling {
 		add(1, p.sampling())
 	}
 	phases := []phase{after.nextPhase()}

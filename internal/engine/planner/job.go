@@ -9,6 +9,7 @@
 //	operand.go   chooses the table that a join holds
 //	begin.go     checks a query, and expect.go refuses one that would run away
 //	table.go     what is known of a table or a spool
+//	recut.go     has chunks that many ranks would each fetch written again in small parts
 //	job.go       plans each round, and says when the job is done
 //	steps.go     begins a step, and ends it or gives it up
 //	forecast.go  the steps that are yet to come
@@ -59,6 +60,8 @@ type job struct {
 	// Tables and Spools are those that are still to be read, by their numbers. A spool is the plan.Done.Where of its sinks.
 	Tables map[int]*Table
 	Spools map[int][][]byte
+	// Recuts are by nameOf their files.
+	Recuts map[string][]listing.Recut
 	// Flow is the encoded flow. Its Step is the one of which Step plans the rounds.
 	Flow []byte
 	Step *step
@@ -128,6 +131,10 @@ func (j *job) takeResults(ctx context.Context) error {
 	if err != nil {
 		return lockstep.Fatal(fmt.Errorf("reading the ranks' reports: %w", err))
 	}
+	if p.Phase == recutting {
+		j.takeRecuts(results)
+		return nil
+	}
 	j.Totals.SecondCopies.addRequests(s.Round, results)
 	if p.Phase != sampling && p.Phase != finishing && !p.catchesUp() {
 		j.plan.Notes["stages"] = stageTimes(results)
@@ -184,6 +191,12 @@ func (j *job) next(ctx context.Context) (*lockstep.Plan, error) {
 		maps.Copy(round.Notes, j.Totals.lastNotes())
 		round.Commit = true
 		return round, nil
+	}
+	if j.Setting.saved.Plan == nil && p.Phase != finishing {
+		var err error
+		if p.Uncut, err = j.chooseRecuts(ctx); err != nil {
+			return nil, err
+		}
 	}
 	for _, t := range j.Tables { // The footers make room for the plan.
 		t.in, t.sampled = nil, pilotSample{}
@@ -249,6 +262,7 @@ func resume(s *lockstep.Saved, leastCap int64) (*job, error) {
 	for number, t := range j.Tables {
 		t.Catalog = catalogs[number]
 	}
+	j.linkRecuts()
 	if err == nil {
 		err = exactjson.Unmarshal(j.Flow, &j.flow)
 	}

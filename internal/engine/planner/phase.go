@@ -16,10 +16,11 @@ const (
 	probing                // write the matches of some probe rows, and catch up with what was left
 	finishing              // only if nothing matched: write one file with no rows
 	undoing                // at any time: nothing, and then the step begins again or is given up. See passes.go
+	recutting              // only as a job's first round: see recut.go
 )
 
 func (p phase) String() string {
-	return [...]string{"sample", "join", "build", "probe", "finish", "undo"}[p]
+	return [...]string{"sample", "join", "build", "probe", "finish", "undo", "recut"}[p]
 }
 
 // reads reports whether a phase consumes a table's rows, which sampling does not.
@@ -34,6 +35,8 @@ func (p *step) nextPhase() phase {
 	build := &p.Progress.Tables[skew.Build]
 	single := p.spec.Build != nil && p.hasSink() && build.Rounds == 0 && p.rounds(p.rest(joining)) == 1
 	switch {
+	case len(p.Uncut) > 0:
+		return recutting
 	case p.mustBeginAgain(), p.GivesUp != nil:
 		return undoing
 	case p.NeedsSampling && (!single || p.samplesFor(p.Plan)):
@@ -94,7 +97,7 @@ func (p *step) mustRead() bool {
 // label names the round last planned.
 func (p *step) label() string {
 	switch {
-	case p.joins(), p.Phase == finishing, p.Phase == undoing:
+	case p.joins(), p.Phase == finishing, p.Phase == undoing, p.Phase == recutting:
 		return p.Phase.String()
 	}
 	return p.spec.Label

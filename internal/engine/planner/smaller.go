@@ -76,6 +76,8 @@ func (p *step) replan() {
 	switch s := p.saved; {
 	case s.Ranks != p.Progress.Ranks:
 		p.resize()
+	case p.Phase == recutting:
+		p.Uncut = nil
 	case s.Crashed:
 		p.SmallSample = p.SmallSample || p.Phase == sampling
 		p.Progress.Overran()

@@ -54,6 +54,8 @@ type step struct {
 	Overruns int
 	// GivesUp, if not nil, says why the step is given up after its next round, which is undoing.
 	GivesUp *flow.Shortage
+	// Uncut are the chunks that its next round recuts.
+	Uncut []plan.Uncut
 	// NeedsSampling is set while a sampling round could still change the plan.
 	NeedsSampling bool
 	// SmallSample is set if the full sample took longer than a worker's life.
@@ -234,6 +236,8 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	switch p.Phase {
 	case undoing:
 		shares = make([]plan.Share, p.saved.Ranks)
+	case recutting:
+		shares = p.planRecuts(round, &task)
 	case finishing:
 		task.Sizes = p.sizes(work{})
 		task.Work, shares = p.Progress.PlanFinish(p.stages())

@@ -14,6 +14,7 @@
 //	holder.go     the work for some buckets, and what becomes of their match flags
 //	actions.go    each kind of that work
 //	output.go     where the rows of either go
+//	recut.go      a round that only writes large chunks again in small parts
 package run
 
 import (
@@ -97,6 +98,7 @@ func stepWith(ctx context.Context, r *lockstep.Round, asker *ask.Asker) (err err
 	}
 	switch {
 	case len(s.Work) == 0:
+		err = s.recut(ctx)
 	case s.find(plan.Sampling) >= 0:
 		s.result.Sample, err = sample.Run(ctx, r, &s.Task, &s.share)
 	case s.find(plan.Finishing) >= 0:

@@ -1,0 +1,86 @@
+package parquet
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	parquetgo "github.com/parquet-go/parquet-go"
+
+	ct "lockstep/internal/data/columnar/columnartest"
+)
+
+// withRecuts returns f with a recut of each chosen chunk, and their stores.
+func withRecuts(t *testing.T, f *File, codec Codec, choose func() bool) (_ *File, stores []*memoryStore) {
+	with := f
+	for _, g := range f.Groups {
+		for leaf := range f.Schema.Leaves {
+			if !choose() {
+				continue
+			}
+			var out bytes.Buffer
+			r, err := f.WriteRecut(t.Context(), g.chunkID(leaf), &out, ReadOptions{}, codec)
+			ct.Check(t, err)
+			stores = append(stores, &memoryStore{data: out.Bytes()})
+			with = with.WithRecut(r, stores[len(stores)-1])
+		}
+	}
+	return with, stores
+}
+
+func TestRecutsGiveTheRowsOfTheirChunks(t *testing.T) {
+	for range 8 {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			r := ct.Seeded(t)
+			s := ct.RandomSchema(t, r)
+			b := partners(r, ct.RandomBatch(r, s, 3000), 12_000)
+			f, want := open(t, write(t, s, WriteOptions{GroupBytes: 1 << (19 + r.IntN(6))}, b)), ct.Spell(b)
+			f, _ = withRecuts(t, f, []Codec{Snappy, Zstd}[r.IntN(2)], func() bool { return r.IntN(4) > 0 })
+			if r.IntN(2) == 0 {
+				var d *Deletions
+				d, want = drawDeletions(t, f, want, func(row int) bool { return row%7 == 3 })
+				f = f.Without(d)
+			}
+			for range 4 {
+				from := r.Int64N(f.Rows)
+				to := min(from+1+r.Int64N(3000), f.Rows)
+				ct.SameRows(t, readRows(t, f, from, to, ReadOptions{Window: 1 << 14, Waste: 1}), want[from:to])
+			}
+		})
+	}
+}
+
+func TestReadersThatShareOnePageFetchItsRecutAboutOnce(t *testing.T) {
+	type row struct {
+		Number int64
+		List   []int32
+	}
+	r, rows := rand.New(rand.NewPCG(1, 1)), make([]row, 400_000)
+	for i := range rows {
+		rows[i] = row{r.Int64(), []int32{r.Int32(), r.Int32(), r.Int32()}[:r.IntN(4)]}
+	}
+	var data bytes.Buffer
+	ct.Check(t, parquetgo.Write(&data, rows, parquetgo.PageBufferSize(1<<30)))
+	original := &memoryStore{data: data.Bytes()}
+	f, err := original.open()
+	ct.Check(t, err)
+	if least, err := f.LeastFetch(t.Context(), &f.Groups[0], 0); err != nil || least != f.Groups[0].chunkID(0).Bytes() {
+		t.Fatalf("a row takes %d bytes of a chunk of one page: %v", least, err)
+	}
+	with, stores := withRecuts(t, f, Snappy, func() bool { return true })
+	const readers = 4
+	for i := range int64(readers) {
+		from, to := i*f.Rows/readers, (i+1)*f.Rows/readers
+		want := readRows(t, f, from, to, ReadOptions{})
+		original.bytes.Store(0)
+		if ct.SameRows(t, readRows(t, with, from, to, ReadOptions{}), want); original.bytes.Load() > 1<<10 {
+			t.Errorf("%d bytes of the file are read too", original.bytes.Load())
+		}
+	}
+	for _, s := range stores {
+		if most := int64(len(s.data) + 2*readers*RecutPart); s.bytes.Load() > most {
+			t.Errorf("%d bytes are read of a recut of %d", s.bytes.Load(), len(s.data))
+		}
+	}
+}
