@@ -36,10 +36,10 @@ func (s *rankRound) recut(ctx context.Context) error {
 }
 
 func (s *rankRound) recutOne(ctx context.Context, c plan.Uncut) (r listing.Recut, err error) {
-	// Nothing is sent until the first window is in, so that has a quarter of a second's bytes.
+	// Nothing is sent until the first window is in, so that has a second's bytes.
 	const leastWindow, mostWindow, shareOfWindow, shareOfRow = 256 * plan.KiB, 16 * plan.MiB, 96, 32
 	memory := s.round.Memory()
-	window := max(min(cmp.Or(s.round.LinkRate()/4, mostWindow), mostWindow, memory/shareOfWindow), leastWindow)
+	window := max(min(cmp.Or(s.round.LinkRate(), mostWindow), mostWindow, memory/shareOfWindow), leastWindow)
 	options := parquet.ReadOptions{Window: int(window), BatchBytes: parquet.RecutPart, PageBytes: plan.PageBytes(memory, 1), RowBytes: int(memory / shareOfRow)}
 	out := s.round.Scratch(ctx)
 	defer out.Discard()
