@@ -189,8 +189,8 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 		s.window = max(f.least, f.window/int64(2*len(f.leaves)), int64(float64(f.window)*float64(c.size())/float64(bytes)))
 		p.streams[i] = s
 		columns.Go(func() (err error) {
-			if r := f.file.recutOf(g, leaf); r != nil {
-				err = s.seekInRecut(r, from, to, g.Rows)
+			if chain := f.file.recutsOf(g, leaf, from, to); chain.links != nil {
+				err = s.seekInRecuts(chain, from, to)
 			} else if pages := indexes[i]; len(pages) > 0 {
 				s.seekByIndex(c, pages, from, to, g.Rows)
 			} else {

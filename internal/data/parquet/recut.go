@@ -5,7 +5,7 @@ package parquet
 //
 //	recut:  parts, index
 //	part:   a chunk of its own, which may have a dictionary
-//	index:  codec, and for each part its rows and its bytes, as varints
+//	index:  codec, which is the same for all of a chunk's recuts, and for each part its rows and its bytes, as varints
 
 import (
 	"context"
@@ -66,15 +66,22 @@ func (f *File) LeastFetch(ctx context.Context, g *Group, leaf int) (bytes int64,
 	return min(bytes, c.size()), nil
 }
 
-// A Recut says where in its bytes the index is.
-type Recut struct {
+// A Stretch is the rows of a chunk from one fraction of them to another.
+type Stretch struct {
 	ChunkID
-	IndexAt, End int64
+	Start, Stop float64
 }
 
-// WriteRecut writes the recut of one of f's chunks, with the rows that are deleted too.
-func (f *File) WriteRecut(ctx context.Context, id ChunkID, out io.Writer, o ReadOptions, codec Codec) (Recut, error) {
-	f = f.whole()
+// A Recut has the rows of a chunk from FirstRow to EndRow, and says where in its bytes the index is.
+type Recut struct {
+	ChunkID
+	FirstRow, EndRow int64
+	IndexAt, End     int64
+}
+
+// WriteRecut writes the recut of a stretch of f, with the rows that are deleted too.
+func (f *File) WriteRecut(ctx context.Context, s Stretch, out io.Writer, o ReadOptions, codec Codec) (Recut, error) {
+	f, id := f.whole(), s.ChunkID
 	at := slices.IndexFunc(f.Groups, func(g Group) bool { return g.chunkID(id.Leaf) == id })
 	if at < 0 {
 		return Recut{}, f.explain(errors.New("it has no such chunk"))
@@ -93,7 +100,8 @@ func (f *File) WriteRecut(ctx context.Context, id ChunkID, out io.Writer, o Read
 		return err
 	}
 	o.Encoded, o.exact = true, true
-	r, b := f.read(ctx, g.First, g.First+g.Rows, []int{id.Leaf}, o), columnar.NewBatch(schema)
+	first, end := int64(s.Start*float64(g.Rows)), int64(s.Stop*float64(g.Rows))
+	r, b := f.read(ctx, g.First+first, g.First+end, []int{id.Leaf}, o), columnar.NewBatch(schema)
 	defer r.Close()
 	for r.row < r.fetcher.to { // The levels stay as they are stored, since only all columns together can be settled.
 		b.Reset()
@@ -108,55 +116,70 @@ func (f *File) WriteRecut(ctx context.Context, id ChunkID, out io.Writer, o Read
 		return Recut{}, err
 	}
 	_, err = out.Write(index)
-	return Recut{id, bytes, bytes + int64(len(index))}, err
+	return Recut{id, first, end, bytes, bytes + int64(len(index))}, err
 }
 
-// A recut is one that a File reads in place of a part of a chunk.
+// A recut is one that a File reads in place of some rows of a chunk.
 type recut struct {
 	Recut
-	source *File // which has only its bytes
+	source store.Store
 }
 
 // WithRecut returns a copy of f that may read a recut, which is the one object of a store.
 func (f *File) WithRecut(r Recut, s store.Store) *File {
 	with := *f
-	with.recuts = append(slices.Clip(f.recuts), recut{r, &File{store: s}})
+	with.recuts = append(slices.Clip(f.recuts), recut{r, s})
 	return &with
 }
 
-func (f *File) recutOf(g *Group, leaf int) *recut {
-	if len(f.recuts) == 0 {
-		return nil
+// recutsOf returns those that have a chunk's rows from to to, in order, or none if some row is in none.
+func (f *File) recutsOf(g *Group, leaf int, from, to int64) (chain recutChain) {
+	for from < to {
+		at := slices.IndexFunc(f.recuts, func(r recut) bool {
+			return r.Leaf == leaf && r.FirstRow <= from && from < r.EndRow && r.ChunkID == g.chunkID(leaf)
+		})
+		if at < 0 {
+			return recutChain{}
+		}
+		chain.links, from = append(chain.links, f.recuts[at]), f.recuts[at].EndRow
 	}
-	id := g.chunkID(leaf)
-	if at := slices.IndexFunc(f.recuts, func(r recut) bool { return r.ChunkID == id }); at >= 0 {
-		return &f.recuts[at]
-	}
-	return nil
+	return chain
 }
 
-// seekInRecut makes it the stream of those parts of a recut that hold rows from to to, of so many.
-func (s *pageStream) seekInRecut(r *recut, from, to, rows int64) error {
-	index, err := r.source.fetch(s.fetcher.ctx, span{r.IndexAt, r.End})
-	if err != nil {
-		return err
-	}
-	defer mem.Put(index)
-	in, row, at, wanted := mem.Cursor{Rest: index}, int64(0), int64(0), span{}
-	s.chunk.codec = format.CompressionCodec(in.Number())
-	for len(in.Rest) > 0 && !in.Failed {
-		if row <= from {
-			s.firstRow, wanted.from = row, at
+// A recutChain is a store of one object, in which some recuts lie linkBytes apart.
+type recutChain struct {
+	store.Store
+	links []recut
+}
+
+const linkBytes = 1 << 48
+
+func (c recutChain) ReadAt(ctx context.Context, o store.Object, p []byte, offset int64) error {
+	return c.links[offset/linkBytes].source.ReadAt(ctx, o, p, offset%linkBytes)
+}
+
+// seekInRecuts makes it the stream of those parts of some recuts that hold rows from to to.
+func (s *pageStream) seekInRecuts(chain recutChain, from, to int64) error {
+	s.file, s.spans, s.chunk.span, s.chunk.expanded = &File{store: chain}, nil, span{0, math.MaxInt64}, math.MaxInt64
+	for i, r := range chain.links {
+		at, row, wanted := int64(i)*linkBytes, r.FirstRow, span{}
+		index, err := s.file.fetch(s.fetcher.ctx, span{at + r.IndexAt, at + r.End})
+		if err != nil {
+			return err
 		}
-		isWanted := row < to
-		if row, at = row+in.Number(), at+in.Number(); isWanted {
-			wanted.to = at
+		in := mem.Cursor{Rest: index}
+		for s.chunk.codec = format.CompressionCodec(in.Number()); len(in.Rest) > 0 && !in.Failed && row < to; {
+			rows, bytes := in.Number(), in.Number()
+			if row <= from {
+				s.firstRow = row
+			}
+			if row+rows > from {
+				wanted = wanted.cover(span{at, at + bytes})
+			}
+			row, at = row+rows, at+bytes
 		}
+		mem.Put(index)
+		s.spans, s.expected = append(s.spans, wanted), s.expected+wanted.size()
 	}
-	if in.Failed || row != rows || at != r.IndexAt {
-		return errors.New("a chunk has other rows than its copy")
-	}
-	s.chunk.span, s.chunk.expanded = span{0, at}, math.MaxInt64
-	s.file, s.spans, s.expected = r.source, []span{wanted}, wanted.size()
 	return nil
 }

@@ -10,19 +10,21 @@ import (
 	ct "lockstep/internal/data/columnar/columnartest"
 )
 
-// withRecuts returns f with a recut of each chosen chunk, and their stores.
+// withRecuts returns f with the recuts of the chosen stretches, and their stores.
 func withRecuts(t *testing.T, f *File, codec Codec, choose func() bool) (_ *File, stores []*memoryStore) {
 	with := f
 	for _, g := range f.Groups {
 		for leaf := range f.Schema.Leaves {
-			if !choose() {
-				continue
+			for _, s := range [][2]float64{{0, 0.4}, {0.4, 0.41}, {0.41, 1}} {
+				if !choose() {
+					continue
+				}
+				var out bytes.Buffer
+				r, err := f.WriteRecut(t.Context(), Stretch{g.chunkID(leaf), s[0], s[1]}, &out, ReadOptions{}, codec)
+				ct.Check(t, err)
+				stores = append(stores, &memoryStore{data: out.Bytes()})
+				with = with.WithRecut(r, stores[len(stores)-1])
 			}
-			var out bytes.Buffer
-			r, err := f.WriteRecut(t.Context(), g.chunkID(leaf), &out, ReadOptions{}, codec)
-			ct.Check(t, err)
-			stores = append(stores, &memoryStore{data: out.Bytes()})
-			with = with.WithRecut(r, stores[len(stores)-1])
 		}
 	}
 	return with, stores
@@ -36,7 +38,7 @@ func TestRecutsGiveTheRowsOfTheirChunks(t *testing.T) {
 			s := ct.RandomSchema(t, r)
 			b := partners(r, ct.RandomBatch(r, s, 3000), 12_000)
 			f, want := open(t, write(t, s, WriteOptions{GroupBytes: 1 << (19 + r.IntN(6))}, b)), ct.Spell(b)
-			f, _ = withRecuts(t, f, []Codec{Snappy, Zstd}[r.IntN(2)], func() bool { return r.IntN(4) > 0 })
+			f, _ = withRecuts(t, f, []Codec{Snappy, Zstd}[r.IntN(2)], func() bool { return r.IntN(8) > 0 })
 			if r.IntN(2) == 0 {
 				var d *Deletions
 				d, want = drawDeletions(t, f, want, func(row int) bool { return row%7 == 3 })
@@ -79,7 +81,7 @@ func TestReadersThatShareOnePageFetchItsRecutAboutOnce(t *testing.T) {
 		}
 	}
 	for _, s := range stores {
-		if most := int64(len(s.data) + 2*readers*RecutPart); s.bytes.Load() > most {
+		if most := int64(len(s.data) + readers*RecutPart); s.bytes.Load() > most {
 			t.Errorf("%d bytes are read of a recut of %d", s.bytes.Load(), len(s.data))
 		}
 	}

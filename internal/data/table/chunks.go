@@ -73,10 +73,10 @@ func Measure(ctx context.Context, chunks []Chunk) error {
 }
 
 // WriteRecut is parquet.File.WriteRecut for a listed file.
-func WriteRecut(ctx context.Context, f listing.File, id parquet.ChunkID, out io.Writer, o parquet.ReadOptions, codec parquet.Codec) (parquet.Recut, error) {
+func WriteRecut(ctx context.Context, f listing.File, s parquet.Stretch, out io.Writer, o parquet.ReadOptions, codec parquet.Codec) (parquet.Recut, error) {
 	footer, err := new(Opener).footer(ctx, f)
 	if err != nil {
 		return parquet.Recut{}, err
 	}
-	return footer.WriteRecut(ctx, id, out, o, codec)
+	return footer.WriteRecut(ctx, s, out, o, codec)
 }

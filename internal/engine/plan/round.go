@@ -124,10 +124,12 @@ type Share struct {
 	Uncut []Uncut `json:",omitempty"`
 }
 
-// An Uncut is a chunk of which a rank should write the parquet.Recut.
+// An Uncut is a stretch of which a rank should write the parquet.Recut.
 type Uncut struct {
 	File listing.File
-	parquet.ChunkID
+	parquet.Stretch
+	// Skipped is about the bytes that must be fetched before its first row.
+	Skipped float64
 }
 
 // RecutPatience times Task.Takes into the round, a rank gives up those that are left.

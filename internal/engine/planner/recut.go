@@ -1,7 +1,7 @@
 package planner
 
 // Ranks that share a row group each fetch the dictionaries and the pages in which their rows lie. If those are far larger than
-// their own part, a first round has each such chunk read once, by one rank, and written again in small parts: see parquet.Recut.
+// their own part, a first round has each such chunk read by a rank or a few, and written again in small parts: see parquet.Recut.
 // The files stay the truth, so a chunk that has not been recut, for whatever reason, costs only time.
 
 import (
@@ -25,11 +25,13 @@ const (
 	mostRecuts = 4096
 	// A chunk is recut through one connection at recutRate bytes a second, and wasted bytes come through several.
 	recutRate, wasteRate = 80e6, 320e6
-	// The upload ends so much later than the download. Beside that a chunk takes chunkSeconds, and the round roundSeconds.
-	uploadLag, chunkSeconds, roundSeconds = 1.25, 0.2, 1
+	// A byte that is uploaded too takes as long as recutCost that are only fetched. Beside that a stretch takes stretchSeconds, and the round roundSeconds.
+	recutCost, stretchSeconds, roundSeconds = 1.75, 0.2, 1
+	// No round is shorter than the download of the largest page. To come nearer than this, too many ranks would each fetch its start.
+	aboveFloor = 1.2
 )
 
-// chooseRecuts returns the chunks of the job's inputs that should be recut, the largest first.
+// chooseRecuts returns the stretches of the job's inputs that should be recut.
 func (j *job) chooseRecuts(ctx context.Context) ([]plan.Uncut, error) {
 	p, chunks := j.Step, map[int][]table.Chunk{}
 	for number, t := range j.Tables {
@@ -49,7 +51,8 @@ func (j *job) chooseRecuts(ctx context.Context) ([]plan.Uncut, error) {
 			return nil, err
 		}
 	}
-	wasted, uncut := j.weighRecuts(chunks)
+	wasted, chosen := j.weighRecuts(chunks)
+	uncut := stretches(chosen, p.ranks())
 	if _, takes := p.dealRecuts(uncut); wasted <= takes || len(uncut) > mostRecuts || takes > p.life()/plan.RecutPatience {
 		return nil, nil
 	}
@@ -57,7 +60,7 @@ func (j *job) chooseRecuts(ctx context.Context) ([]plan.Uncut, error) {
 }
 
 // weighRecuts returns those of some chunks of which a rank would fetch over twice its own part, and the seconds that it would waste on them.
-func (j *job) weighRecuts(chunks map[int][]table.Chunk) (wasted float64, uncut []plan.Uncut) {
+func (j *job) weighRecuts(chunks map[int][]table.Chunk) (wasted float64, chosen []table.Chunk) {
 	type key struct {
 		file string
 		parquet.ChunkID
@@ -72,26 +75,47 @@ func (j *job) weighRecuts(chunks map[int][]table.Chunk) (wasted float64, uncut [
 			}
 			byGroup[c.Group] += float64(c.Least) - own
 			if most = max(most, byGroup[c.Group]); !seen[key{nameOf(c.File), c.ChunkID}] {
-				seen[key{nameOf(c.File), c.ChunkID}], uncut = true, append(uncut, plan.Uncut{File: c.File, ChunkID: c.ChunkID})
+				seen[key{nameOf(c.File), c.ChunkID}], chosen = true, append(chosen, c)
 			}
 		}
 		wasted += most / j.Step.rateUpTo(wasteRate)
 	}
-	slices.SortStableFunc(uncut, func(a, b plan.Uncut) int { return cmp.Compare(b.Bytes(), a.Bytes()) })
-	return wasted, uncut
+	return wasted, chosen
 }
+
+// stretches divides some chunks so that so many ranks would end together, and returns the most work first.
+// Within a page each stretch is shorter than the last, since its rank must first fetch those before.
+func stretches(chunks []table.Chunk, ranks int) (uncut []plan.Uncut) {
+	var all, floor float64
+	for _, c := range chunks {
+		all, floor = all+recutCost*float64(c.Bytes()), max(floor, float64(c.Least))
+	}
+	each := aboveFloor * max(floor, all/float64(ranks))
+	for _, c := range chunks {
+		for bytes, start := float64(c.Bytes()), 0.0; start < 1; {
+			skipped := min(start*bytes, float64(c.Least))
+			stop := min(start+(each-skipped)/recutCost/bytes, 1)
+			uncut, start = append(uncut, plan.Uncut{File: c.File, Stretch: parquet.Stretch{ChunkID: c.ChunkID, Start: start, Stop: stop}, Skipped: skipped}), stop
+		}
+	}
+	slices.SortStableFunc(uncut, func(a, b plan.Uncut) int { return cmp.Compare(workOf(b), workOf(a)) })
+	return uncut
+}
+
+// workOf returns the bytes that would take as long to fetch.
+func workOf(u plan.Uncut) float64 { return u.Skipped + recutCost*(u.Stop-u.Start)*float64(u.Bytes()) }
 
 func (p *step) rateUpTo(most float64) float64 {
 	return min(cmp.Or(float64(p.saved.LinkRate), most), most)
 }
 
-// dealRecuts gives each chunk to the rank that has the least so far. It returns the seconds that the round should take.
+// dealRecuts gives each stretch to the rank that has the least so far. It returns the seconds that the round should take.
 func (p *step) dealRecuts(uncut []plan.Uncut) (shares []plan.Share, seconds float64) {
 	ranks := slices.Collect(plan.Below(p.Progress.Ranks).Without(p.Progress.Away).All)
 	shares, loads := make([]plan.Share, p.Progress.Ranks), make([]float64, len(ranks))
 	for _, c := range uncut {
 		at := slices.Index(loads, slices.Min(loads))
-		loads[at] += chunkSeconds + uploadLag*float64(c.Bytes())/p.rateUpTo(recutRate)
+		loads[at] += stretchSeconds + workOf(c)/p.rateUpTo(recutRate)
 		shares[ranks[at]].Uncut = append(shares[ranks[at]].Uncut, c)
 	}
 	return shares, roundSeconds + slices.Max(loads)
@@ -99,7 +123,7 @@ func (p *step) dealRecuts(uncut []plan.Uncut) (shares []plan.Share, seconds floa
 
 func (p *step) planRecuts(round *lockstep.Plan, task *plan.Task) []plan.Share {
 	shares, seconds := p.dealRecuts(p.Uncut)
-	round.Takes, task.Takes = duration(seconds), duration(seconds)
+	round.Takes, task.Takes, task.Sizes.PlannedFor = duration(seconds), duration(seconds), p.saved.Memory
 	return shares
 }
 

@@ -54,7 +54,7 @@ type step struct {
 	Overruns int
 	// GivesUp, if not nil, says why the step is given up after its next round, which is undoing.
 	GivesUp *flow.Shortage
-	// Uncut are the chunks that its next round recuts.
+	// Uncut are the stretches that its next round recuts.
 	Uncut []plan.Uncut
 	// NeedsSampling is set while a sampling round could still change the plan.
 	NeedsSampling bool

@@ -13,7 +13,7 @@ import (
 	"lockstep/store"
 )
 
-// recut writes the share's chunks again in small parts. It leaves out any that it cannot read, since whoever
+// recut writes the share's stretches again in small parts. It leaves out any that it cannot read, since whoever
 // needs its rows will say why, and those that take too long, since all other ranks wait.
 func (s *rankRound) recut(ctx context.Context) error {
 	patient, cancel := context.WithTimeout(ctx, plan.RecutPatience*s.Takes-s.round.Elapsed())
@@ -43,7 +43,7 @@ func (s *rankRound) recutOne(ctx context.Context, c plan.Uncut) (r listing.Recut
 	options := parquet.ReadOptions{Window: int(window), BatchBytes: parquet.RecutPart, PageBytes: plan.PageBytes(memory, 1), RowBytes: int(memory / shareOfRow)}
 	out := s.round.Scratch(ctx)
 	defer out.Discard()
-	if r.Recut, err = table.WriteRecut(ctx, c.File, c.ChunkID, flushing{out}, options, plan.ScratchCodec(memory)); err == nil {
+	if r.Recut, err = table.WriteRecut(ctx, c.File, c.Stretch, flushing{out}, options, plan.ScratchCodec(s.Sizes.PlannedFor)); err == nil {
 		r.Object, err = out.Commit()
 	}
 	return r, err
