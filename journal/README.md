@@ -170,6 +170,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [cheap-pages](cheap-pages.md): the CPU of reading, gathering and writing pages, change by change.
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
+- [recut-chunks](recut-chunks.md): a page that many ranks want is read by a few, and written again in small parts.
 - [large-pages](large-pages.md): a page of many megabytes is expanded as it is read, and Snappy is cut where its encoders cut it.
 - [ordinary-tables](ordinary-tables.md): a disagreement belongs to a column, and a semi join counts duplicates instead of holding them.
 - [other-readers](other-readers.md): valid Parquet that pyarrow, pandas, Polars or fastparquet get wrong, and what the writer avoids.

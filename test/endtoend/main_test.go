@@ -83,6 +83,7 @@ type report struct {
 	RoundsSaved    int   `json:"rounds_saved"`
 	Replacements   int
 	Links          int64
+	StoreBytesRead int64 `json:"store_bytes_read"`
 	BytesDirect    int64 `json:"bytes_direct"`
 	BytesForwarded int64 `json:"bytes_forwarded"`
 	BytesRelayed   int64 `json:"bytes_relayed"`

@@ -88,7 +88,7 @@ func (j *job) weighRecuts(chunks map[int][]table.Chunk) (wasted float64, chosen 
 func stretches(chunks []table.Chunk, ranks int) (uncut []plan.Uncut) {
 	var all, floor float64
 	for _, c := range chunks {
-		all, floor = all+recutCost*float64(c.Bytes()), max(floor, float64(c.Least))
+		all, floor = all+recutCost*float64(c.Bytes()), max(floor, float64(min(2*c.Least, c.Bytes()))) // A stretch may begin at the end of a page.
 	}
 	each := aboveFloor * max(floor, all/float64(ranks))
 	for _, c := range chunks {
