@@ -34,7 +34,7 @@ type States struct {
 func NewStates(a *Aggregate, input *columnar.Schema) (*States, error) {
 	accumulator, partial := aggregates[a.Op].start(a)
 	s := &States{accumulator: accumulator, state: newVector(partial), result: newVector(a.Type), toState: newWriter(partial), toResults: newWriter(a.Type)}
-	s.read = s.toState.layout.reader(partial)
+	s.read = s.toState.layout.reader(partial, func(int) bool { return true })
 	if input == nil {
 		return s, nil
 	}
@@ -108,6 +108,14 @@ func (s *States) Update(b *columnar.Batch, rows, groups []int32) error {
 // Merge adds the state in row rows[i] of the columns that AppendPartial filled to group groups[i], for each i.
 func (s *States) Merge(partial []columnar.Column, rows, groups []int32) error {
 	return inChunks(len(rows), func(from, to int) { s.accumulator.merge(s.read(partial, rows[from:to]), groups[from:to]) })
+}
+
+// An absorber is an accumulator that does not keep all rows.
+type absorber interface{ absorb(into, from []int32) }
+
+// Absorb adds the state of group from[i] to group into[i], for one i after another. No Update or Merge may follow, and the states must not keep all rows.
+func (s *States) Absorb(into, from []int32) error {
+	return try(func() { s.accumulator.(absorber).absorb(into, from) })
 }
 
 // AppendPartial appends the states of some groups to the leaves of the Field of the aggregate's Partial.

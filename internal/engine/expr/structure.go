@@ -30,6 +30,8 @@ func structural() []function {
 		{Entry: internal(OpMean), kernel: mean, fails: neverFails},
 		{Entry: internal(OpAtMostOne), kernel: fixed(atMostOne), fails: mayFail},
 		{Entry: internal(OpKey), kernel: fixed(keyOperation), bytes: copiesBytes, fails: mayFail},
+		{Entry: internal(OpWhole), kernel: fixed(wholeOperation), bytes: func(_ *vector, args []*vector) int { return args[0].copiedBytes(0, args[0].n) }, fails: neverFails},
+		{Entry: internal(OpHash), kernel: hashing, fails: neverFails},
 		{Entry: internal(OpPartition), kernel: partitioner, bytes: copiesBytes, fails: mayFail},
 		{Entry: internal(OpNumbered), kernel: func(*Expr) operation { return numberer() }, bytes: copiesBytes, fails: mayFail},
 		{Entry: internal(OpRanked), kernel: func(e *Expr) operation { return ranker(e.Text) }, bytes: copiesBytes, fails: mayFail},
@@ -49,7 +51,8 @@ func withinLambda(_ compiler, e *Expr) kernel { panic("expr: a " + e.Op + " by i
 // read returns the kernel of an expression that has a Path.
 func (c compiler) read(e *Expr) kernel {
 	if c.given == nil {
-		return c.layout(e.Path()).reader(e.Type)
+		l := c.layout(e.Path())
+		return l.reader(e.Type, func(leaf int) bool { return l.end-l.first == 1 || c.leaves[leaf] })
 	}
 	out := new(vector)
 	return func(_ []columnar.Column, rows []int32) *vector { return out.pick(c.given, rows) }

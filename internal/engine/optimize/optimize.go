@@ -5,6 +5,7 @@
 //	push.go                each condition goes as far down as it may
 //	limit.go               a limit picks its rows once, and may shorten scans
 //	unnest.go              only the members of elements that are read become columns
+//	window.go              a window computes only the calls that are read
 //	reduce.go              a grouping below a join may first drop the rows whose keys the join cannot match
 //	order.go               joins are put in order, by the estimates of estimate.go
 //	extremes.go            a semi join by one comparison may need only the least and the greatest value of each key
@@ -140,6 +141,7 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 	meaning.Describable(output, fields)
 	result.Meanings = mapped(output, meaning.Of)
 	result.Root = o.reshape(rows, output, fields).Node
+	o.readPartsOfLists(result.Root, map[*flow.Node]bool{})
 	result.narrowSums(meant)
 	return result, nil
 }

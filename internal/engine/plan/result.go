@@ -31,6 +31,8 @@ type Result struct {
 	SecondCopies []SecondCopy `json:",omitempty"`
 	// Recut has the file of each Uncut that it has done, with the result as its Recuts.
 	Recut []listing.File `json:",omitempty"`
+	// Deals counts those that it was given.
+	Deals int `json:",omitempty"`
 	// Sample comes from one rank of a sampling round.
 	Sample *Sample `json:",omitempty"`
 }

@@ -284,7 +284,7 @@ func (p *step) inWaves(w work) work {
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
 	if w.phase == probing { // What a worker has not sealed when its life ends is lost.
 		const wavesInALife = 8
-		w.waves = max(w.waves, int(min(wavesInALife*p.Pace.Slowdown*p.workSeconds(w)/p.aim(w.phase), groups, mostWaves)))
+		w.waves = max(w.waves, int(min(wavesInALife*p.Pace.Slowdown*p.workSeconds(w)/p.aim(w.phase), w.rows[skew.Probe], mostWaves)))
 	}
 	if p.wantsSmallWaves() {
 		w.waves = max(w.waves, int(min(math.Round(min(w.rows[skew.Probe]*p.tables[skew.Probe].Stored, p.roundInput(w))/p.waveBytes(w)), groups)))

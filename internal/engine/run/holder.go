@@ -134,8 +134,9 @@ func (h *holder) standIn(ctx context.Context) error {
 // sealBuilt seals the counts of the round's Filling, which are all that it takes if no later round needs the rows.
 func (h *holder) sealBuilt() {
 	if at := h.filling(h.buckets.ID); at >= 0 {
-		seal, known := h.sealOf(at), false
-		if seal.Done, known = h.buckets.Built(h.among(h.Work[at].Buckets)); known {
+		if done, known := h.buckets.Built(h.among(h.Work[at].Buckets)); known {
+			seal := h.sealOf(at)
+			seal.Done = done
 			h.say(seal)
 		}
 	}
@@ -180,7 +181,7 @@ func (s *rankRound) undecided() plan.Ranges {
 func (h *holder) settle(ctx context.Context) (err error) {
 	at, undecided, heardAll := h.find(plan.Deciding), h.among(h.undecided()), true
 	if h.lookup != nil && len(undecided) > 0 {
-		waiting, end := h.orders.until(ctx, func(o *plan.Orders) bool { return o.WindUp })
+		waiting, end := h.orders.until(ctx, func(o *plan.Orders) bool { return o.Settle })
 		defer end()
 		select {
 		case <-h.lookup.HeardAll():
