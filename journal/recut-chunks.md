@@ -41,6 +41,7 @@ So the first rank takes about 70% of a page. The next fetches that at the full r
 
 ## What is left
 
-- pyarrow's file of one row group has small pages, and is not recut. It takes 22 s with an index of pages and 33 without. Each rank fetches every column's dictionary of 1 MB, and reads through the pages before its own where those are under 64 KiB.
+- pyarrow's file of one row group has small pages, and is not recut. It takes 22 s with an index of pages, and 24 without. That was 29 to 33 while each hop from header to header fetched 16 KiB, and not one.
+  Each rank still fetches every column's dictionary of 1 MB, and reads through the pages before its own where those are under 64 KiB.
 - A local file is never recut. Each rank still expands the start of its pages.
 - The coordinator's samples still read the first large pages.

@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sort"
@@ -57,11 +58,11 @@ func (s *pageStream) seekByIndex(c *chunk, pages []format.PageLocation, from, to
 // seekByHeaders hops from header to header up to the page that holds a row.
 // In a repeated column a header does not tell the rows, so there it is no use.
 func (s *pageStream) seekByHeaders(c *chunk, row int64) error {
-	probe := pageStream{fetcher: s.fetcher, file: s.file, spans: []span{c.span}}
+	probe := newProbe(s.fetcher.ctx, s.file, c.span)
 	defer func() { mem.Put(probe.held) }()
 	dictionary, at := span{c.from, c.from}, c.from
 	for {
-		h, n, err := probe.header()
+		h, n, err := probe.probeHeader()
 		if err != nil {
 			return err
 		}
@@ -87,6 +88,23 @@ func (s *pageStream) seekByHeaders(c *chunk, row int64) error {
 			}
 		}
 	}
+}
+
+// probeBytes hold nearly every header. A hundred requests of smallestFetch would cost a slow link a second.
+const probeBytes = 1 << 10
+
+// newProbe returns a stream that fetches nothing ahead, for reading only headers.
+func newProbe(ctx context.Context, f *File, s span) *pageStream {
+	return &pageStream{fetcher: &fetcher{ctx: ctx, least: probeBytes}, file: f, spans: []span{s}}
+}
+
+func (s *pageStream) probeHeader() (format.PageHeader, int, error) {
+	if len(s.view) == 0 {
+		if err := s.need(probeBytes); err != nil {
+			return format.PageHeader{}, 0, err
+		}
+	}
+	return s.header()
 }
 
 func (s *pageStream) narrow(dictionary, data span) {

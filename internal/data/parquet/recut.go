@@ -53,9 +53,7 @@ func (f *File) LeastFetch(ctx context.Context, g *Group, leaf int) (bytes int64,
 		return c.size(), nil
 	}
 	for range 2 {
-		const headerBytes = 1 << 10
-		probe := pageStream{fetcher: &fetcher{ctx: ctx, least: headerBytes}, file: f, spans: []span{{c.from + bytes, c.to}}}
-		h, n, err := probe.header()
+		h, n, err := newProbe(ctx, f, span{c.from + bytes, c.to}).probeHeader()
 		if err != nil {
 			return 0, f.explain(err)
 		}
