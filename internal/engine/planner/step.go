@@ -257,6 +257,7 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 		}
 	}
 	p.addPieces(&task, shares)
+	task.Sizes.Prefetch = min(task.Sizes.Prefetch, worthFetching(shares))
 	round.Label, round.Memory, round.Exchange, round.Least = p.label(), p.saved.Memory, p.saved.Exchange, p.leastFinishing()
 	round.Retry = p.Phase == probing && !p.Progress.Planned.HasNewRows() || p.Progress.Tables[skew.Build].Open != nil || p.Progress.Stalled > 0
 	round.Common, err = exactjson.Marshal(task)
