@@ -53,3 +53,32 @@ With Nagle's rule, an object that is not full waits for the last to be written. 
 ### Removing old objects
 
 Writers first removed their objects two rounds later. The checker of promise 2 rightly objects to any removal of state before the commit, and a removal is a write that the prefix can ill spare. So objects stay until the job ends, as they did before.
+
+## The main job
+
+In [the model](the-model.md) a worker has its share of 1,000's requests, so a round trip through the store takes about 8 s on 64 workers and 12 s on 1,000.
+That is near a floor. A rank has 5.5 reads a second and a read brings what one writer knows, so hearing from 1,000 takes degree × hops ÷ 5.5 seconds, which is 3.5 or more for any degree.
+Forwarding through fewer ranks, with more reads each, gains nothing, since the first and last hop then cost a read for every rank.
+
+So the number of round trips decides, and a lookup has one for each wave. One run each, all gateways symmetric, on 64 workers against 12.7 s with cones:
+
+| Change | Seconds | Reads for each worker |
+|---|--:|--:|
+| The route alone, under the plan for links | 128 | 496 |
+| Two waves, forced | 68 | 253 |
+| One wave, forced | 57 | 203 |
+| One wave, with 90% of the reads, half of the writes and the least round trip | 45, with 39 requests refused for each worker | 196 |
+
+The relays alone would take some 70 s if no frame crossed them twice, so the route by itself is no gain here. The plan has to know of it.
+
+### Mixed gateways
+
+At first a row or column went to the relays whenever its cones would be over twice as slow and the relays would beat the store. With half of the gateways symmetric, that moved lines from cones that were 3 times as slow as direct links
+to relays that were 9 times as slow. The model took 34 s, though short of CPU. Now the threshold rises until the relays are no slower than the busiest cones that are left.
+
+## Not done
+
+- **Small calls by the relay.** A request may overtake safely, so tiny ones could take the relay while replies take the store. That would halve a fill's round trip.
+- **Hops by the store's speed.** The graph goes by S3's limits. A slower server would do better with two hops from 20 ranks on, and a directory needs no pace at all.
+- **A slow worker on the way.** The grid avoids a slow corner, and the graph only an absent rank.
+- **Links that deliver next to nothing** are still the detector's to judge. Timing direct links too would let the store replace `starvation.go` and the probes.

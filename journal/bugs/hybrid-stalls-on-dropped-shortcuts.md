@@ -23,3 +23,7 @@ Then a shortcut that died had all the others tested. All 16,000 ends were closed
 **Tests.** `TestShortcutsDoNotChangeHowTheGridsLinksAreKeptAlive` in `internal/net/mesh`, and `TestAnOptionalLinkThatWasIdleIsGivenUpSoon` in `internal/net/heal`.
 
 **It still shows under load.** With 144 workers and mappings that are dropped after 2 s, the join missed its round timeout of 15 s in 6 of 8 runs of 0.1.0, and in 4 of 8 since. Both were on a very busy machine. The cause of that remainder is not known.
+
+**Since the store became a route,** the review's job no longer shows it, but only because `--exchange store` now uses no links. So we ran it with the direct exchange, on 144 workers and four cores.
+Four runs took 20.5 to 23.4 s, with no round over 11.2 s, against 16.2 s behind ordinary gateways and 11.6 s on the grid. Nearly all shortcuts died, and the workers' CPU rose from 46 s to about 60. No rank stalled, but four runs do not show that none can.
+A rule that would rule it out is to send no call into a shortcut that has been idle for longer than the grid's keep-alive interval, until a ping has been answered. We did not build it, since it would also move calls off sound shortcuts after every pause.
