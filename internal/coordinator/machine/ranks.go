@@ -304,10 +304,12 @@ func (m *Machine) welcome(r wire.Rank, c Conn) {
 		if m.isFirst() {
 			m.open()
 		}
-	case m.phase == running && m.isFirst() && !m.gathered && !m.hasRevoked: // A roster would fence nobody.
-		m.send(r, control.Down{Missing: m.missingNews(&s.holder), Start: m.start(r)})
 	case m.phase == running:
-		m.send(r, control.Down{Roster: m.roster(), Missing: m.missingNews(&s.holder), Start: m.start(r)})
+		down := control.Down{Missing: m.missingNews(&s.holder), Start: m.start(r)}
+		if !m.isFirst() || m.gathered || m.hasRevoked { // Otherwise a roster would fence nobody.
+			down.Roster = m.roster()
+		}
+		m.send(r, down)
 		m.repeatOrder(r)
 	default:
 		m.send(r, control.Down{Roster: m.roster()})

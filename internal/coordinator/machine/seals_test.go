@@ -155,3 +155,15 @@ func TestAfterATakeoverNoSealCountsOfAWorkerThatHadBeenReplaced(t *testing.T) {
 	s.reconnect(4, 1, successor+1)
 	s.expect("redo, evicted 1")
 }
+
+// An order that is lost may be the one to stop, and the dealer does not give it again.
+func TestAnOrderIsRepeatedBeforeTheLastRankHasComeToo(t *testing.T) {
+	s := newEmptyHarness(t, 3)
+	s.echoing()
+	s.arrive(1, 0)
+	s.arrive(2, 1)
+	s.seal(2, 0, "b", 1)
+	s.expectOrders("b1 on 1")
+	s.Hello(3, helloOf(0, first(0)), Caller{Key: []byte("1")})
+	s.expectOrders("b1 on 3")
+}
