@@ -119,7 +119,7 @@ func (u *Upload) buffered() int64 { return u.size - u.filling.Offset }
 func (u *Upload) fullPart() (size int64, full bool) {
 	switch b := u.budget; {
 	case u.expectsSeals:
-		return max(min(b.LongestSealed/2/request.ChunkSize*request.ChunkSize, b.LongestSealed-request.SmallestPart), request.SmallestPart), u.buffered() >= b.LongestSealed
+		return min(b.PartSize, max(b.LongestSealed-request.SmallestPart, request.SmallestPart)), u.buffered() >= b.LongestSealed
 	case u.flushed:
 		return b.PartSize, u.buffered() == b.LongestPart
 	default:

@@ -114,7 +114,7 @@ func (c *Client) SetLimits(l contract.Limits) {
 	}
 	sealed := longest
 	if memory >= 3*SmallestPart {
-		sealed = max(longest, 2*SmallestPart, min(2*size, memory/3)/ChunkSize*ChunkSize)
+		sealed = max(longest, 2*SmallestPart)
 	}
 	lanes := connections
 	if l.LinkRate > 0 {
