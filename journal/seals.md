@@ -37,3 +37,37 @@ versitygw, MinIO and LocalStack publish any of four seals, also while the writer
 DuckDB, pyarrow, Polars, fastparquet and Spark read files with dead footers, and their prefixes; Spark also with splits of 100 kB (`internal/data/parquet/interop`).
 
 The test of the stores found one mistake: the check before an overwrite compared *all* of an upload's parts with the log's, and so called a sound prefix damaged.
+
+## What seals and dealing gain with the burst
+
+`bench/run --dilation 2 model:burst` on a quiet machine of 32 cores, in turns. Every answer was verified.
+
+| | Seconds | Rounds | Bytes written over the output's | Refused requests a worker |
+|---|---|---|---|---|
+| Before (fa1086f0) | 12.6, 9.4, 12.8 | 2, 2, 3 | 1.73, 1.36, 1.73 | 16, 7, 15 |
+| With them (c959eb39) | 7.4, 8.6, 6.6 | 1, 1, 1 | 1.27, 1.50, 1.12 | 5, 7, 5 |
+
+The saved buckets account for about 0.12. The rest is refused parts and copies. A worker still makes 11 to 15 writes in a round of 3.5 to 6 s, against its share of 3.5 a second.
+
+## A slow link, both ways
+
+`bench/run lifetimes:clean` reads 197 MB and writes 164 MB for each worker at 16 Mbit/s. With 26 MB of lookups, its downlink needs 112 s. These are single runs on a busy machine.
+
+| | Seconds |
+|---|--:|
+| Before seals | 172 |
+| With seals, in three rounds by the clock | 174 |
+| Waves of 14 MiB | 180 |
+| **Waves of 8 MiB,** which is kept: at most 3 s of the link, and enough for a part | 165 |
+| With those, a second download once the link is below 85% of its rate, in place of 50% | 161 |
+| With that, one part at a time | 161 |
+
+We guessed that the waves were the whole cause, and they were not. With waves of up to 64 MiB the link did go one way at a time. With small ones both ways are busy, but the download falls from 2.0 to about 1.3 MB/s whenever an upload runs.
+We suspect acknowledgements that queue behind the upload, under BBR with the lab's round trip of microseconds, and have not shown it. Each round also takes about 10 s until its first upload and 4 s after its last download.
+The smaller waves are kept mostly for their seals, which come every 7 s and not every 7 to 27.
+
+## Left as it is
+
+- **A share that is not downloaded whole has few waves,** as from a directory, so a death loses much of it. Waves of 128 MiB cost 3 to 18% more CPU on 20M x 3M rows with two workers, in three turns, so we did not take them.
+- **A seal names all parts so far,** so the coordinator holds bytes that grow with the square of a file's seals: by calculation 150 MB for 1,000 ranks with 80 each.
+- **A spool has one seal, at its end.** See [parts that fit a life](parts-that-fit-a-life.md) for what that costs.

@@ -32,3 +32,11 @@ func TestALookupWithManySmallWavesGetsFewerRowsAndSmallerWavesAtEachOverrun(t *t
 		t.Errorf("the first try had %d waves, and the last has %d", len(first.Makers), len(last.Makers))
 	}
 }
+
+func TestAWaveTakesASlowLinkOnlySecondsAndStillFillsAPart(t *testing.T) {
+	p := onSlowLinks(t, 0, 20).Step
+	p.Plan = PlanLookup
+	if size := p.waveBytes(p.rest(probing)) / plan.MiB; size < 6 || size > 12 {
+		t.Errorf("a wave has %.0f MiB", size)
+	}
+}
