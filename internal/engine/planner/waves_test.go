@@ -36,7 +36,7 @@ func TestALookupWithManySmallWavesGetsFewerRowsAndSmallerWavesAtEachOverrun(t *t
 func TestAWaveTakesASlowLinkOnlySecondsAndStillFillsAPart(t *testing.T) {
 	p := onSlowLinks(t, 0, 20).Step
 	p.Plan = PlanLookup
-	if size := p.waveBytes(p.rest(probing)) / plan.MiB; size < 6 || size > 12 {
+	if size := p.waveBytes(p.rest(probing)) / (1 << 20); size < 6 || size > 12 {
 		t.Errorf("a wave has %.0f MiB", size)
 	}
 }
