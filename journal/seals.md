@@ -49,6 +49,10 @@ The test of the stores found one mistake: the check before an overwrite compared
 
 The saved buckets account for about 0.12. The rest is refused parts and copies. A worker still makes 11 to 15 writes in a round of 3.5 to 6 s, against its share of 3.5 a second.
 
+Six later runs of the same code, on a noisier machine, took 7.7 to 10.6 s, and 8.2 in the median. So the three above were lucky.
+
+We tried sending a wave of up to 104 MiB as one part in place of two (5a632cd4). That saved two writes a worker, and no time: 7.6 to 9.5 s, and 8.6 in the median, in turns with those six.
+
 ## A slow link, both ways
 
 `bench/run lifetimes:clean` reads 197 MB and writes 164 MB for each worker at 16 Mbit/s. With 26 MB of lookups, its downlink needs 112 s. These are single runs on a busy machine.
