@@ -41,3 +41,58 @@ DuckDB 2.0 turns a late `1.5` in a column of integers into 2, keeps the quotes o
 The commonest late value in a lab is the chromosome `X` after 22 numbers, so the sample also takes eight windows up to the file's end. A window is first read without proof that it begins outside quotes, and again with it only if it would change a type.
 
 Options follow the table's name, as a URL's fragment does. Flags would have been needed for each table of `join`, `sql`, Go, Python and a program's comment, and would have had to join the job's identity. The name is in all of those already.
+
+## Libraries
+
+| Job | Done by | Why |
+|---|---|---|
+| Inflating, gzip headers, a bgzip block's checksum | klauspost/compress | It has checkpoints at the ends of deflate blocks, which a bookmark needs |
+| Finding a bgzip block from any offset | 20 lines of ours | A reader of bgzip wants a block's exact offset, from an index that a file need not have |
+| JSON's tokens, strings and numbers | parquet-go/jsonlite, which we had already | Its tokenizer allocates nothing, and lets `NaN` through, which Python writes and DuckDB reads. We walk the tokens into columns |
+| Doubles of over 15 digits, or with an exponent | `strconv` | |
+| Cutting CSV into rows and cells | Ours | See below |
+
+`encoding/csv` cannot begin in the middle of a file, copies every cell whether or not it is wanted, turns CRLF within quotes into LF, and knows one quote and no backslash.
+It took 1.75 to 1.92 s of CPU only to split 490 MB into cells. Our whole job on that file, with every column converted and aggregated, took 2.4 s, and DuckDB's 2.7.
+It is the oracle of a fuzz test, which wants the same cells for whatever it reads.
+
+**Our own inflater lost.** Commit 26fcd013 has one that decodes from buffer to buffer, with a kernel in assembly, in about 550 lines. CPU seconds, single runs on a busy machine, each with about 0.35 s for starting the job:
+
+| File | klauspost/compress | Ours | bcftools, with libdeflate |
+|---|--:|--:|--:|
+| Five fields of a VCF with `GT:AD:DP:GQ:PL`, 494 MB in 140 MB of bgzip | 2.6 | 1.6 | 0.9 |
+| The same with only `GT`, 244 MB in 12 MB | 0.66 | 0.64 | 0.27 |
+
+It was as fast as libdeflate, and passed its tests at once. It went because a decoder of untrusted bytes in assembly is a thing to keep for ever, and this project prefers a library for that.
+The price is paid by a query of a few fields of a compressed file, in which inflating is nearly all the work. If that comes to matter most, begin with that commit.
+
+## Plain gzip
+
+It can only be read from its start, so a plan cuts no such file between ranks, or between the morsels of a fill. The first version did the latter, and three morsels that were made at once inflated the file twice over: 8.6 s of CPU, against 4.3 with bgzip.
+
+Rounds and waves do cut it. A reader leaves a *bookmark* at both ends of its range: the bit at which a deflate block begins, the 32 KiB before, and the checksum so far.
+
+| Where the next worker finds one | Verdict |
+|---|---|
+| Nowhere | Each new worker inflates all that is done. A file that takes more than a life to download never ends |
+| The coordinator makes an index first | It downloads the whole file before any work begins, perhaps to a laptop |
+| In a round's result, and then in the plan | It grows the log by 32 KiB for each rank, and a worker that dies while it skips leaves nothing |
+| **In the store, under a name, about once a second** | No log knows of them, so even skipping makes progress. Each has a checksum, and one that is lost costs time |
+
+80 MB at 20 Mbit/s need 32 s. With lives of 12 s the job took 50 s, in 8 rounds.
+
+## VCF
+
+The first parser took value after value, through the general code for nested columns. Finding all of a record's values with one pass of AVX2, and then filling one member at a time,
+took 20 million genotypes of five keys from 5.7 s of CPU to 3.3, Parquet output included. Counts of up to eight digits are converted with no branch on their length.
+
+A query that wants no genotype drops them where rows are found. Before that, a segment of 8 MB had 330 records, and so had a row group of the output.
+
+Of the 83 valid files in the specification's tests, 79 are read whole. The other four have keys that no header declares. htslib takes those for strings; we cannot add a member after the plan, and do not want a key's fate to depend on whether the sample met it.
+Only the specification's own keys and `DS`, which 29 of those files use undeclared, are taken from the sample. Escapes such as `%3B` stay, as in htslib.
+
+## Files as people save them
+
+Of 74 variants of one CSV, three kinds needed work. Lines of spaces are now skipped, and a header of two rows asks for `skip`. The third has no right answer:
+`,,,` is a spreadsheet's empty row, and also how DuckDB writes a row of NULLs. It is taken for data if every column has a NULL in some other sampled row, and otherwise the job asks.
+A row of totals or of units is read as data, as DuckDB does. So is `1.250` with a point for thousands.

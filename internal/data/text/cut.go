@@ -109,7 +109,7 @@ func (c *cutter) line(from int) (_ extent, next int, _ error) {
 }
 
 func (c *cutter) trimmed(from, end int) extent {
-	if end > from && c.text[end-1] == '\r' {
+	for end > from && c.text[end-1] == '\r' {
 		end--
 	}
 	return extent{int32(from), int32(max(end, from))}

@@ -15,7 +15,7 @@ import (
 func TestAFileAsPeopleSaveItGivesWhatACleanOneDoes(t *testing.T) {
 	var examples []example
 	for _, text := range []string{
-		"a,b\n1,x\n2,y\n", "a,b\n1,x\n2,y", "\ufeffa,b\r\n1,x\r\n2,y\r\n", "a,b\r1,x\r2,y\r", "a;b\n1;x\n2;y\n", "a\tb\n1\tx\n2\ty\n", "a|b\n1|x\n2|y\n",
+		"a,b\n1,x\n2,y\n", "a,b\n1,x\n2,y", "\ufeffa,b\r\n1,x\r\n2,y\r\n", "a,b\r\r\n1,x\r\r\n2,y\r\r\n", "a,b\r1,x\r2,y\r", "a;b\n1;x\n2;y\n", "a\tb\n1\tx\n2\ty\n", "a|b\n1|x\n2|y\n",
 		"\"a\",\"b\"\n\"1\",\"x\"\n2, \"y\" \n", " a , b\n 1,x\n2 ,y\n", "a,b\n1,x,\n2,y,\n", "\n\na,b\n\n1,x\n\r\n2,y\n\n\n", "a,b\n1,x\n  \n2,y\n", "sep=;\na;b\n1;x\n2;y\n",
 		"# made on Monday, by us\n# it's \"new\na,b\n1,x\n2,y\n", "# one, two\na,b\n1,x\n2,y\n", "Report\na,b\n1,x\n2,y\n", "Report,\n,\na,b\n1,x\n2,y\n", "Report,\n\na,b\n1,x\n2,y\n",
 	} {

@@ -163,7 +163,9 @@ func (s *shape) find(path string, mayAdd bool) *shape {
 func (s *shape) state(o *Options, format Format) error {
 	s.form = columnar.Struct
 	for name, declared := range o.Declared {
-		if column := s.byName[s.key(name)]; column != nil && !column.exact {
+		if column := s.byName[s.key(name)]; column != nil && column.exact {
+			return fmt.Errorf("%q cannot be given a type", name)
+		} else if column != nil {
 			column.stated = declared
 		}
 	}
