@@ -44,12 +44,15 @@ func (l *Listing) pinWeakFiles(ctx context.Context, s *Stores) error {
 	return nil
 }
 
+// pinnedText is little, since text is fetched in many small reads, and each is checked.
+const pinnedText = 4 << 10
+
 // pinText pins each such file of a table of text by the bytes at which a footer would be.
 func (l *Listing) pinText(ctx context.Context, s *Stores) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(RequestsAtOnce)
 	for i, f := range l.Files {
-		length := min(parquet.FooterOffset(f.Size, 0), parquet.FooterEnd)
+		length := min(parquet.FooterOffset(f.Size, 0), pinnedText)
 		if length <= 0 || !(store.Object{Version: f.Version}).HasWeakVersion() {
 			continue
 		}

@@ -20,7 +20,7 @@ type Held struct {
 	failure atomic.Pointer[error]
 }
 
-const heldPart = 256 << 10
+const heldPart = 512 << 10
 
 // HoldText fetches the ranges between some edges of a text file in one request. It gives each range to begun at once, and calls ended when its bytes are in.
 func (o *Opener) HoldText(ctx context.Context, f listing.File, edges []int64, begun func(*Held), ended func()) error {

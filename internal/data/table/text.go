@@ -212,7 +212,7 @@ func (o *Opener) ScanText(ctx context.Context, f listing.File, held *Held, from,
 		ChunkBytes: chunkBytes, Window: cmp.Or(options.Window, window), RowBytes: options.RowBytes, Held: held.orNil(),
 	}
 	if held != nil {
-		own.Window = 4 * heldPart
+		own.Window = heldPart
 	}
 	return &TextScan{file.Scan(ctx, from, to, own), ctx, conversion, options}, nil
 }
