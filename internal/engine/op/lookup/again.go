@@ -17,6 +17,7 @@ func (w *wave) recall(ctx context.Context) error {
 	if w.last, w.recalled = nil, index.NewBitset(w.distinct.Len()); last == nil {
 		return nil
 	}
+	w.before = last.morsel.Span
 	known, earlier := w.findIn(last)
 	rows := 0
 	for _, was := range earlier {
