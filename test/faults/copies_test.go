@@ -2,7 +2,6 @@ package faults
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -72,9 +71,6 @@ func (s *harness) hasLeft(round, rank int) bool {
 	return slices.ContainsFunc(verdict.Left, func(l promises.Leaving) bool { return l.Rank == rank && (round == 0 || l.Round == round) })
 }
 
-// wasDealt matches the note of a job in which a worker got work of another's share, even if only its match flags came to count.
-var wasDealt = regexp.MustCompile(`deals:[1-9]`)
-
 // losingFlags has the store take no match flags of rank 2 in the first of three probe rounds, after it has answered all
 // the others. Rank 6 is frozen for good in the second, and rank 4 killed in the third, so that heirs need their flags.
 func (j leftoverJob) losingFlags(plan string) scenario {
@@ -93,8 +89,8 @@ func (j leftoverJob) losingFlags(plan string) scenario {
 			s.requireUnmatchedRows(result)
 			verdict, err := s.Judge()
 			s.check(err)
-			// In a shuffle, others may join its rows once more instead, and save the flags that they have set.
-			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.hasLeft(3, 2) && !wasDealt.MatchString(fmt.Sprint(result.Notes["second_copies"]))) {
+			// In a shuffle, others may join its rows once more instead, and save the flags that they have set. Only those need count.
+			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.hasLeft(3, 2) && result.Notes.SecondCopies.Deals == 0) {
 				s.Errorf("keys were told again in the rounds %v of %q", verdict.Told, verdict.Labels)
 			}
 		},

@@ -63,7 +63,8 @@ type Result struct {
 			Rows int64 `json:"rows"`
 		} `json:"spilled,omitzero"`
 		SecondCopies struct {
-			Work []SecondCopy `json:"work"`
+			Work  []SecondCopy `json:"work"`
+			Deals int          `json:"deals,omitempty"`
 		} `json:"second_copies,omitzero"`
 	} `json:"notes,omitzero"`
 }
