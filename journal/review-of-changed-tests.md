@@ -96,3 +96,14 @@ Of later changes, only those in the table were judged. Two tests had lost a part
 | `TestNoFileIsPublishedThatAnInputsGlobWouldFind`, `TestAStoredPartitionValueMustBeOneThatItsPathCanMean` | Each follows a new refusal, and asserts it |
 | `TestATableThatLacksAFileIsNeitherReadNorAddedToByAnotherGen`, `TestAReplacementAcceptsTheFilesThatItsPredecessorWrote` | The same `gen` may finish its tables, and another is still refused. The second writes the files first, so that they are there to be accepted |
 | `test/pairs` forges no shortage for a set of one row | Right. A job must fail if one row has no room, so that forgery had no right outcome but a failure. The shortage in an empty part is still forged, and [was fixed](bugs/empty-part-of-a-sort-has-no-room.md) |
+
+A third reading, also model-labelled, compared the tests of barring, takeovers, spread, gaps, SQL's binder, uploads, reading ahead and Python's identity, txns and misread files function by function, wherever each had moved. It also read all changes from the commit above to 7bd24026.
+
+| Test | Verdict |
+|---|---|
+| Those of the coordinator, the store and reading ahead | As strict. They follow moved packages, and assert the same |
+| `TestAShareIsFetchedOnceAndInFewRequests` | It counts neighbouring pieces as one request, as the fetcher sends them, and allows 8 where it allowed 12. The bound on bytes is the same |
+| `TestZstandardIsChosenOnlyWhereTheLinkIsTheLimit` | The threshold moved with the encoder. A new row holds the other side of it |
+| Removed tests of variables, plugins, zones, stale lists, misread own files and even writing | Judged by name. Their mechanisms are gone |
+| Libraries that change under a job | They fail a resumed job where they refused a finished one's command. A run id reports a finished job |
+| `TestFaults` gives timed scenarios two cores a worker again | Not judged: this reader made that change |
