@@ -80,7 +80,7 @@ func (l Lambda) Check(j Job) error {
 		return fmt.Errorf("the list of Lambda functions %q has an empty name", l.Function)
 	case !strings.HasPrefix(j.Out, "s3://"):
 		return fmt.Errorf("workers on Lambda cannot write to %s: give an s3:// URL", j.Out)
-	case l.Advertise == "":
+	case l.Advertise == "" && len(l.Rendezvous) == 0:
 		return submit.ErrNoHost
 	}
 	return l.remote().Check(j.Memory)
@@ -204,7 +204,7 @@ func (p *InProcess) coordinate(ctx context.Context, job Job, s submit.Submission
 	}
 	c := coordinator.Coordinator{
 		Config: s.Config, Build: s.Config.Build, Authority: authority, Events: event.NewRecorder(events, string(identity.Coordinator)),
-		Listener: forCoordinator, Address: forCoordinator.Addr().String(), Inputs: program.Inputs, Ahead: program.Ahead, Plan: program.Plan,
+		Listener: forCoordinator, Address: forCoordinator.Addr().String(), Inputs: program.Inputs, Ahead: program.Ahead, Plan: program.Plan, Deal: program.Deal,
 		Launch: func(_ context.Context, r wire.Rank, payload []byte) error {
 			var invocation control.Invocation
 			if err := json.Unmarshal(payload, &invocation); err != nil {

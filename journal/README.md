@@ -18,6 +18,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [without-tcp-info](without-tcp-info.md): the socket's queues stand in for it, so the rules of healing stay the same.
 - [doctor](doctor.md): counts and measurements in place of a table, and how to time a link that has a burst.
 - [other-places](other-places.md): plain processes where namespaces are forbidden, and services that need only POSIX, for a Mac.
+- [no-inbound-port](no-inbound-port.md): the coordinator dials the relays, which report a silent worker; a silent relay convicts nobody.
 - [shared-services](shared-services.md): what one certificate or one address can take from a service, and where versions go.
 
 ## Rounds and faults
@@ -94,6 +95,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.
 - [spilling-reviewed](spilling-reviewed.md): spilling was exact under faults, but killed the smallest workers; and what it costs.
 - [smaller-before-again](smaller-before-again.md): work that outlasts a worker, or kills it, is planned smaller before it is tried again.
+- [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [spools](spools.md): a rank keeps all parts of a spool in one object, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
 - [planning-steps](planning-steps.md): the planner plans one step at a time, and gives up one that does not fit.
@@ -157,11 +159,13 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [commit-to-tables](commit-to-tables.md): workers write files in a table's own form, and its library commits them once for each txn.
 - [overwrite-from-the-table-itself](overwrite-from-the-table-itself.md): a table's files are refused as the input of its overwrite, since the checks that made them safe had no end.
 - [parquet-pages](parquet-pages.md): our own page reader and writer, on the library's metadata.
+- [packed-rows](packed-rows.md): a build row is packed once, by a code from a sample, and nothing is compressed between ranks.
 - [partner-dictionaries](partner-dictionaries.md): a partner is copied and hashed once for a row group, and the plan says which strings are plain.
 - [dictionary-vectors](dictionary-vectors.md): columns stay encoded from page to page, and a dictionary is kept for as long as it pays.
 - [output-codec](output-codec.md): Zstandard pays only where the link is clearly the limit, and none of its options makes it much cheaper.
 - [zstd-from-known-matches](zstd-from-known-matches.md): the output's pages without a search, and partners as matches in place of a dictionary.
-- [copied-chunks](copied-chunks.md): pages that pass through whole are still decoded, to check them, but not encoded again.
+- [copied-chunks](copied-chunks.md): pages that pass through whole were not encoded again, and why that was deleted.
+- [cheap-pages](cheap-pages.md): the CPU of reading, gathering and writing pages, change by change.
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
 - [large-pages](large-pages.md): a page of many megabytes is expanded as it is read, and Snappy is cut where its encoders cut it.
@@ -231,7 +235,7 @@ What the manual once held, and now leaves out.
 - [details-tables](details-tables.md): how each layout is recognised, and the rarer rules for types and metadata.
 - [details-store](details-store.md): when a request is hedged, what counts as an answer, and what each server does with damage.
 - [details-lambda](details-lambda.md): deploying, the quota, and what transfer would cost for the full job.
-- [details-join](details-join.md): waves, copied chunks, when work is late, and how memory is divided.
+- [details-join](details-join.md): waves, when work is late, and how memory is divided.
 - [details-programs](details-programs.md): types in `shuffle` and `write`, the elastic API, and what makes a library.
 - [details-protocol](details-protocol.md): flow control, every failure with its timer, and the detector's rules.
 - [details-nat](details-nat.md): healing, limits on strangers, and the times to link each pair of NATs and 4,000 ranks.

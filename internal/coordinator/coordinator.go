@@ -63,6 +63,10 @@ type Coordinator struct {
 	// Crash says what a lost worker did to end its own process, if anything. It is nil if workers have no processes of their own.
 	Crash func(ctx context.Context, job wire.Job, worker wire.Peer, hungUp bool) string
 	Plan  Planner
+	// Deal, if not nil, returns the dealer of an attempt with some plan, or nil.
+	Deal func(Config, *joblog.Plan) machine.Dealer
+
+	tunnels tunnels
 }
 
 // Run starts the job, resumes it or finds it finished, and returns its report.
@@ -70,6 +74,7 @@ type Coordinator struct {
 // ErrOver if it is a standby that hears of a stop and does not end the job itself.
 func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 	defer c.Listener.Close()
+	defer c.tunnels.close()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	switch {
@@ -77,7 +82,8 @@ func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 		defer c.tell(ctx, stopped(c.Config.Job, c.Config))()
 	case c.Config.Succeeds != 0:
 		others := slices.DeleteFunc(slices.Clone(c.Config.Coordinators), func(a string) bool { return a == c.Address })
-		defer watchForStop(ctx, c.Authority, stopped(c.Config.Job, c.Config), others, stop)()
+		ways := append(directWays(others...), c.Config.relayedWays(c.Authority, c.Config.Job, c.Address)...)
+		defer watchForStop(ctx, c.Authority, stopped(c.Config.Job, c.Config), ways, stop)()
 	}
 	r, err := c.run(ctx)
 	if errors.Is(context.Cause(ctx), ErrOver) && (r == nil || r.Epoch == 0) {
@@ -122,10 +128,12 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 
 	log, config := found.Log, c.Config
 	config.Access = store.ClientOf(ctx).Access()
-	d := &driver{
-		Coordinator: c, owner: found.Owner, log: log, machine: machine.New(config.ForMachine(), log), early: early,
-		conns: map[machine.Conn]workerConn{}, calls: make(chan func(), c.Config.Ranks),
+	d := &driver{Coordinator: c, owner: found.Owner, log: log, early: early, conns: map[machine.Conn]workerConn{}, calls: make(chan func(), c.Config.Ranks)}
+	forMachine := config.ForMachine()
+	if c.Deal != nil {
+		forMachine.NewDealer = func(plan *joblog.Plan) machine.Dealer { return c.Deal(d.forProgram(), plan) }
 	}
+	d.machine = machine.New(forMachine, log)
 	err = d.run(ctx)
 	stopLaunching()
 	interrupted := ctx

@@ -101,8 +101,10 @@ func (d *driver) run(interrupted context.Context) error {
 	d.readers = newReaders(d.Coordinator, d.log.Job)
 	s := &server{job: d.log.Job, run: d.Config.run(), epoch: d.log.Epoch, leader: leaderOf(d.log), ranks: d.Config.Ranks, authority: d.Authority, driver: d}
 	if !d.Config.Stop { // Otherwise tell has the listener, and no worker is wanted.
+		s.tunnels = d.openTunnels(s.job, s.epoch)
+		listeners := d.listenFor(s.job, s.epoch, d.Listener)
 		d.spawn(ctx, func() func() {
-			err := s.serve(ctx, d.Listener, s.handleIfRunning)
+			err := s.serve(ctx, listeners, s.handleIfRunning)
 			return func() { d.fail(err) }
 		})
 	}
@@ -159,7 +161,7 @@ func (d *driver) fail(err error) {
 
 func (d *driver) tick() {
 	for _, c := range d.machine.Late() {
-		if data, unanswered, err := control.Silence(d.conns[c].tcp); err == nil {
+		if data, unanswered, err := d.conns[c].Silence(); err == nil {
 			d.machine.Probed(c, data, unanswered)
 		}
 	}
@@ -277,12 +279,12 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 			select {
 			case s.outbox <- a.Message:
 			default:
-				control.Reset(s.tcp)
+				s.reset()
 			}
 		}
 	case machine.Hangup:
 		if s, ok := d.conns[a.Conn]; ok {
-			_ = s.tcp.SetDeadline(time.Now().Add(lingerTimeout))
+			_ = s.SetDeadline(time.Now().Add(lingerTimeout))
 			close(s.outbox)
 			delete(d.conns, a.Conn)
 		}
@@ -306,8 +308,7 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 			})
 		}
 	case machine.Plan:
-		config := d.Config
-		config.Memory = d.machine.Memory()
+		config := d.forProgram()
 		d.spawn(ctx, func() func() {
 			next, err := d.Plan(ctx, config, a)
 			if err != nil {
@@ -317,6 +318,8 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 		})
 	case machine.Append:
 		d.append(ctx, a.Entry, 0)
+	case machine.Discard:
+		d.discard(ctx, a.Uploads)
 	case machine.Publish:
 		d.publish(ctx)
 	case machine.End:
@@ -324,6 +327,13 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 	case machine.Resign:
 		d.end(ErrResigned)
 	}
+}
+
+// forProgram returns the job's configuration with what the workers have said of themselves.
+func (d *driver) forProgram() Config {
+	config := d.Config
+	config.Memory = d.machine.Memory()
+	return config
 }
 
 // launchOnce launches a worker, unless that was done early.
@@ -348,7 +358,11 @@ func (c *Coordinator) launch(ctx context.Context, ticket control.Ticket) error {
 		}
 	}
 	ticket.Signature = ticketSignature(c.Authority, ticket, c.Config.run())
-	payload, err := json.Marshal(control.Invocation{Ticket: ticket, Root: c.Authority.Root(), Coordinators: addresses, ShowExecutable: c.Config.Build.Executable != ""})
+	pass, err := c.passFor(ticket)
+	if err != nil {
+		return err
+	}
+	payload, err := json.Marshal(control.Invocation{Ticket: ticket, Root: c.Authority.Root(), Coordinators: addresses, Pass: pass, ShowExecutable: c.Config.Build.Executable != ""})
 	if err != nil {
 		return err
 	}
@@ -401,11 +415,16 @@ func (d *driver) append(ctx context.Context, e joblog.Entry, pause time.Duration
 
 // discardWithdrawn frees the room of files that the job is about to write again. No rollback brings one of them back.
 func (d *driver) discardWithdrawn(ctx context.Context) {
-	s, uploads := d.owner.Store, make([]store.Staged, len(d.log.Withdrawn))
+	uploads := make([]store.Staged, len(d.log.Withdrawn))
 	for i, f := range d.log.Withdrawn {
 		uploads[i] = f.Staged
 	}
-	d.tasks.Go(func() { _ = s.Discard(ctx, uploads) }) // Publishing discards whatever this leaves.
+	d.discard(ctx, uploads)
+}
+
+func (d *driver) discard(ctx context.Context, uploads []store.Staged) {
+	s := d.owner.Store
+	d.tasks.Go(func() { _ = s.Discard(ctx, uploads) }) // Publishing and tidying discard whatever this leaves.
 }
 
 func (d *driver) publish(ctx context.Context) {

@@ -80,7 +80,7 @@ const largestCell = 2<<30 - 2*maxDictionaryBytes
 // ErrLargeCell says that a row cannot be written, with any amount of memory.
 var ErrLargeCell = fmt.Errorf("has a value of over %d MiB, which is too large for a Parquet page", largestCell>>20)
 
-// RowGroupWriter.Write measures so many rows at a time, since measuring a dictionary vector reads every index.
+// RowGroupWriter.Write gives each column so many rows at a time, and then sees whether the row group is full.
 const strideRows = 8 * trialValues
 
 // Writer writes a Parquet file. Its own Write uses one RowGroupWriter.
@@ -104,6 +104,7 @@ type Writer struct {
 	index        []byte               // of a bare file, whose rows have some size
 	size         int64
 	written      int64
+	sealedAt     int64 // where the last footer ends
 	err          error
 }
 
@@ -166,7 +167,7 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 			c.everRepeats = undecided
 		case leaf.Kind != columnar.String:
 		case mayMatch && w.repeated[leaf.Path[0]]:
-			c.everRepeats = yes
+			c.everRepeats, c.indexer.Private = yes, true
 		default: // The row group ends once such a dictionary has taken its room.
 			c.mustIndex, c.indexer.Limits.Soft = true, true
 		}
@@ -194,7 +195,35 @@ func (w *Writer) Close() error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var tail []byte
+	if w.sealedAt != w.written {
+		w.put(w.tail())
+	}
+	err := w.err
+	w.err = cmp.Or(err, errors.New("the Parquet file is closed"))
+	return err
+}
+
+// Seal writes a footer for the row groups so far, so that the bytes up to here are a whole file. More row groups may follow,
+// and no reader of the longer file then looks at this footer. Rows that the RowGroupWriters hold are not in it. It is goroutine-safe.
+func (w *Writer) Seal() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.sealedAt != w.written {
+		w.put(w.tail())
+		w.sealedAt = w.written
+	}
+	return w.err
+}
+
+// Unsealed returns the bytes that have been written since the last seal, and about how many the next would add. It is goroutine-safe.
+func (w *Writer) Unsealed() (bytes, footer int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.written - w.sealedAt, int64(len(w.tail()))
+}
+
+// tail returns what ends the file: the pages' offsets, and the footer.
+func (w *Writer) tail() (tail []byte) {
 	for i := range w.indexes {
 		c, at := &w.footer.RowGroups[i/len(w.schema.Leaves)].Columns[i%len(w.schema.Leaves)], len(tail)
 		tail = safethrift.Append(tail, &w.indexes[i])
@@ -204,12 +233,9 @@ func (w *Writer) Close() error {
 	tail = safethrift.Append(tail, &w.footer)
 	tail = append(binary.LittleEndian.AppendUint32(tail, uint32(len(tail)-at)), magic...)
 	if w.footerChecksum {
-		tail = slices.Concat(WithFooterChecksum(tail)...)
+		return slices.Concat(WithFooterChecksum(tail)...)
 	}
-	w.put(tail)
-	err := w.err
-	w.err = cmp.Or(err, errors.New("the Parquet file is closed"))
-	return err
+	return tail
 }
 
 func (w *Writer) put(b []byte) {
@@ -251,10 +277,8 @@ type RowGroupWriter struct {
 	writer  *Writer
 	columns []columnWriter
 	scratch pageScratch
-	rows    int      // in the open row group
-	size    int      // of those rows in a batch
-	copying *copying // nil unless it has copied chunks
-	trials  []trial  // by column
+	rows    int // in the open row group
+	size    int // of those rows in a batch
 }
 
 // Write encodes b's rows, and keeps no reference to b.
@@ -268,24 +292,19 @@ func (gw *RowGroupWriter) Write(b *columnar.Batch) error {
 			return fmt.Errorf("column %q has %d rows in a batch of %d", gw.columns[i].leaf.Name(), n, rows)
 		}
 	}
-	var to, size int
+	var to, bound int
 	for from := 0; from < rows; from = to {
-		most, room := gw.limits()
-		to, size = fit(b.RangeSize, from, min(rows, from+strideRows, from+most-gw.rows), limit/8)
+		to, bound = fit(b.SizeBound, from, min(rows, from+strideRows, from+maxGroupRows-gw.rows), limit/8)
 		held, full := 0, false
 		for i := range gw.columns {
-			if size > largestCell && b.Columns[i].RangeSize(from, to) > largestCell {
+			if bound > largestCell && b.Columns[i].RangeSize(from, to) > largestCell {
 				return fmt.Errorf("column %q %w", gw.columns[i].leaf.Name(), ErrLargeCell)
 			}
-			if c := gw.copying.column(i); c != nil {
-				c.write(&b.Columns[i], from, to, &gw.scratch)
-				continue
-			}
-			gw.columns[i].write(&b.Columns[i], from, to)
+			gw.size += gw.columns[i].write(&b.Columns[i], from, to)
 			held, full = held+gw.columns[i].held(), full || gw.columns[i].isFull()
 		}
-		gw.rows, gw.size = gw.rows+to-from, gw.size+size
-		if full || held >= room || gw.rows == most || gw.size >= maxGroupExpansion*room {
+		gw.rows += to - from
+		if full || held >= limit || gw.rows == maxGroupRows || gw.size >= maxGroupExpansion*limit {
 			if err := gw.Flush(); err != nil {
 				return err
 			}
@@ -310,10 +329,10 @@ func (gw *RowGroupWriter) Flush() error {
 	if gw.rows == 0 {
 		return nil
 	}
-	err := gw.endChunks()
-	if err != nil {
-		return err
+	for i := range gw.columns {
+		gw.columns[i].endChunk()
 	}
+	var err error
 	if put := func(w *Writer) error { return w.putGroup(gw.columns, gw.rows) }; gw.Deliver != nil {
 		err = gw.Deliver(put)
 	} else {

@@ -21,6 +21,9 @@ func (b *Bucket) CheckStaged(ctx context.Context, s contract.Staged) error {
 		return err
 	}
 	stored, err := m.listParts(ctx)
+	if s.Open {
+		stored = stored[:min(len(stored), len(m.parts))]
+	}
 	switch {
 	case errors.Is(err, fs.ErrPermission):
 		// Publishing does not need that permission, so it must do that the upload is there.

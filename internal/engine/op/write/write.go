@@ -23,8 +23,8 @@ type Options struct {
 	Streams, GroupBytes int
 	// Room is the bytes for the rows and the files of a partitioned output.
 	Room int
-	// SlowLink says that the upload takes longer than the encoding.
-	SlowLink bool
+	// Seals and Copy are as in hive.Options.
+	Seals, Copy bool
 	// Progress is as in op.Want.
 	Progress func(rows int64)
 }
@@ -73,21 +73,13 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		metadata = layout.Recorded(metadata)
 	}
 	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
-		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort, Sorted: w.Ordered && !w.MaySort,
+		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort, Sorted: w.Ordered && !w.MaySort, Seals: o.Seals, Copy: o.Copy,
 		// Some readers of a table know only the encodings that its own writers use.
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: named(w.Unique), Repeated: named(w.Repeated), GroupBytes: o.GroupBytes, Metadata: metadata, FooterChecksum: true},
 	})}
 	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Counting(&s.taken)}
-	if w.Ordered && len(w.PartitionBy) == 0 && len(w.Unrounded) == 0 {
-		s.want.Copy = &op.Copy{Codec: w.Codec, Thrifty: o.SlowLink}
-	}
-	// A copied chunk may be larger than our own by this part: next to nothing where the upload takes longest.
-	slack := 0.08
-	if o.SlowLink {
-		slack = 0.01
-	}
 	for range o.Streams {
-		one := &lane{Stream: s.files.NewStream(), into: into, slack: slack}
+		one := &lane{Stream: s.files.NewStream()}
 		c := op.Consumer{Take: stream.WithoutRejected(unrounded(w.Unrounded, into.fitting(one.Write))), Done: one.Flush, Groups: one.Stream}
 		if w.Ordered {
 			c.Begin, c.End = one.begin, one.end
@@ -117,6 +109,18 @@ func (s *Sink) Bytes() int64 { return s.files.Bytes() }
 // Flush starts to send what the files hold, where that is worth a request. It is for when the next morsel is not ready.
 func (s *Sink) Flush() { s.files.Flush() }
 
+// CanSeal is as a hive.Writer's, like the next three. They are for the time between two Takes.
+func (s *Sink) CanSeal() bool { return s.files.CanSeal() }
+
+// Seal tells the coordinator of all rows so far, once they are durable.
+func (s *Sink) Seal(note []byte) <-chan error { return s.files.Seal(note) }
+
+// End is Seal, and ends the files.
+func (s *Sink) End(note []byte) <-chan error { return s.files.End(note) }
+
+// Rows returns how many it has written.
+func (s *Sink) Rows() int64 { return s.files.Rows() }
+
 // WriteEmpty writes the file that gives an empty result its schema.
 func (s *Sink) WriteEmpty() error { return s.files.WriteEmpty() }
 
@@ -129,16 +133,12 @@ func (s *Sink) Discard() { s.files.Discard() }
 // A lane is one goroutine's way into the files.
 type lane struct {
 	*hive.Stream
-	into  target
-	slack float64
 }
 
 // begin gives a part row groups of its own, which are written only after those of the part before.
 func (s *lane) begin(p op.Part) error {
-	if s.Wait = p.Wait; p.Stored == nil {
-		return nil
-	}
-	return s.Copy(p.Stored, s.into.part(p).Leaves, s.slack)
+	s.Wait = p.Wait
+	return nil
 }
 
 func (s *lane) end() error {

@@ -1,0 +1,50 @@
+package socket
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Silence asks the kernel how long ago data last arrived on c, and for how long its
+// retransmissions have gone unacknowledged. A timer in a goroutine would be
+// misled by a shortage of CPU. The first result does not grow when this process
+// is short of it, and the second not even when the other end is.
+func Silence(c *net.TCPConn) (data, unanswered time.Duration, err error) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return 0, 0, err
+	}
+	var info *unix.TCPInfo
+	if closed := raw.Control(func(fd uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	}); closed != nil {
+		return 0, 0, closed
+	}
+	if err != nil {
+		return NoEvidence, 0, nil //nolint:nilerr // A sandbox denies it.
+	}
+	// On a link that is full, it takes a few round trips to make up for a loss.
+	excused := 4 * time.Duration(info.Rtt) * time.Microsecond
+	since := func(ms uint32) time.Duration { return max(time.Duration(ms)*time.Millisecond-excused, 0) }
+	data = since(info.Last_data_recv)
+	if info.Retransmits > 0 {
+		unanswered = min(data, since(info.Last_ack_recv))
+	}
+	return data, unanswered, nil
+}
+
+// ResendSteadily has the kernel resend a lost heartbeat several times before it begins to back off. Otherwise
+// a few losses in a row make a silence of three seconds, and a worker on a lossy link is taken for frozen.
+func ResendSteadily(c *net.TCPConn) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+			// Only a connection that has left slow start counts as thin, and under BBR one that sends so little never does.
+			if unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+				_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // It needs no privilege.
+			}
+		})
+	}
+}
