@@ -2,11 +2,13 @@ package text
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"lockstep/internal/data/text/texttest"
@@ -123,6 +125,49 @@ func TestTheRangesOfAGzipFileInOrderInflateItOnce(t *testing.T) {
 	}
 }
 
+// hints are a job's, by name.
+type hints struct{ sync.Map }
+
+func (h *hints) Put(_ context.Context, _, name string, data []byte) { h.Store(name, data) }
+
+func (h *hints) Get(_ context.Context, _, name string) []byte {
+	data, _ := h.Load(name)
+	return data.([]byte)
+}
+
+func (h *hints) List(context.Context, string) (names []string) {
+	for name := range h.Range {
+		names = append(names, name.(string))
+	}
+	return names
+}
+
+func TestANewWorkerGoesOnInAGzipFileWhereAnotherHasBeen(t *testing.T) {
+	r, job := rand.New(rand.NewPCG(4, 4)), new(hints)
+	var text []byte
+	for range 300_000 {
+		text = fmt.Appendf(text, "%d\t%d\n", r.Int64(), r.Int64())
+	}
+	table := must(inspect("t.tsv.gz#quote=none", texttest.Gzip(50_000, text)))
+	holder, positions := table.stored[0].Store.(*inMemory), table.Files[0].Positions
+	table.stored[0].Hints = job
+	lastThird := func() (rows []string, read int) {
+		holder.read.Store(0)
+		return must(table.scan(must(table.open(0)), positions*2/3, positions)), int(holder.read.Load())
+	}
+	first := must(table.scan(must(table.open(0)), 0, positions*2/3))
+	rest, read := lastThird()
+	if len(first)+len(rest) != 300_000 || read > len(holder.data)/2 {
+		t.Errorf("%d and %d rows, the latter from %d bytes of %d", len(first), len(rest), read, len(holder.data))
+	}
+	for _, data := range job.Range {
+		data.([]byte)[100]++
+	}
+	if again, _ := lastThird(); !slices.Equal(again, rest) {
+		t.Error("a damaged bookmark gives other rows")
+	}
+}
+
 func TestAFileIsSureToHaveItsFirstRows(t *testing.T) {
 	text := []byte("a,b\n" + strings.Repeat("1,a long value at first\n", 30_000) + strings.Repeat("2,x\n", 900_000))
 	for suffix, pack := range texttest.Packings(20_000) {
@@ -140,10 +185,14 @@ func TestAFileIsSureToHaveItsFirstRows(t *testing.T) {
 
 // FuzzAnyTextGivesOneAnswerHoweverItIsCut also wants no panic, and no error but an Error from a scan.
 func FuzzAnyTextGivesOneAnswerHoweverItIsCut(f *testing.F) {
-	for i, text := range []string{"a,b\n1,\"x\n2,y\"\n3,\"\"\"\"\n", "a\tb\n\n#c\n1.5\t2020-01-02 03:04\n"} {
-		f.Add(uint8(i), text)
-	}
 	formats := strings.Split(sortedKeys(grammars), ", ")
+	for format, text := range map[Format]string{
+		CSV: "a,b\n1,\"x\n2,y\"\n3,\"\"\"\"\n", TSV: "#c\na\tb\n\n1.5\t2020-01-02 03:04\n", JSONLines: `{"a":[{"b":"\n"},null],"c":{}}` + "\n" + `{"a":[],"d":1e5}`,
+		VCF: vcf("INFO/F/A/Float FORMAT/L/./Integer", " FORMAT a b", "1 5 . A C,T 1 q;s F=1,.;DB GT:L 0/1:1,2 .", "1 6 . A . . . . L . 3"),
+		BED: tabs("track·a\n1 5 9 n 0 + 5 9 0 2 1,2, 0,2\n"), GTF: tabs("1 h e 1 9 . + 0 a·\"b\";·a·2;\n"), GFF3: tabs("1 h e 1 9 . + 0 a=%3B;a=c\n##FASTA\n>a\nAC\n"),
+	} {
+		f.Add(uint8(slices.Index(formats, string(format))), text)
+	}
 	f.Fuzz(func(t *testing.T, format uint8, text string) {
 		table, err := inspect("t."+formats[int(format)%len(formats)], []byte(text))
 		if err != nil || table.Files[0].Positions == 0 || len(table.Unreadable) > 0 {

@@ -15,12 +15,14 @@ type delimited struct {
 	*Syntax
 	columns []*column
 	// cellOf has the cell of each column, or -1 if the file lacks it.
-	cellOf []int
-	cells  []extent
+	cellOf     []int
+	cells      []extent
+	format     Format
+	attributes attributes
 }
 
 func newDelimited(f *File, fields []*column) parser {
-	d, places := &delimited{Syntax: &f.Syntax, columns: wanted(fields)}, make(map[string]int, len(f.names))
+	d, places := &delimited{Syntax: &f.Syntax, format: f.Format, columns: wanted(fields)}, make(map[string]int, len(f.names))
 	for cell, name := range f.names {
 		places[columnar.LowerName(name)] = cell + 1
 	}
@@ -34,12 +36,17 @@ func (d *delimited) parse(text []byte, rows []extent) (err error) {
 	if d.cells, err = d.splitAll(d.cells[:0], text, rows); err != nil {
 		return err
 	}
+	if at := slices.IndexFunc(rows, func(row extent) bool { return d.Empty == "" && d.isEmpty(row.of(text)) }); at >= 0 {
+		return flawAt(rows[at].from, "the row has only delimiters, as a spreadsheet's empty rows do: %s, or #empty=keep for a row of NULLs", advise("empty=skip"))
+	}
 	for i, c := range d.columns {
 		switch cell := d.cellOf[i]; {
 		case cell < 0:
 			for range rows {
 				c.null(0)
 			}
+		case c.form != columnar.Value || d.format == GFF3 && cell < attributesCell && c.scalar == nil:
+			err = d.addEach(c, text, d.cells[cell:], len(rows))
 		case c.scalar == nil:
 			d.addStrings(c.out, text, d.cells[cell:], rows)
 		default:
@@ -50,6 +57,18 @@ func (d *delimited) parse(text []byte, rows []extent) (err error) {
 		}
 	}
 	return nil
+}
+
+const keepEmpty, skipEmpty = "keep", "skip"
+
+// isEmpty reports whether a row has only delimiters.
+func (s *Syntax) isEmpty(row []byte) bool {
+	return len(row) > 0 && row[0] == s.Delimiter && mem.Count(row, s.Delimiter) == len(row)
+}
+
+// isPadding reports whether a line has only spaces, and is too short for a row, or is empty and to be skipped.
+func isPadding(c *cutter, line []byte) bool {
+	return c.Width > 1 && c.Delimiter != ' ' && line[0] == ' ' && mem.Count(line, ' ') == len(line) || c.Empty == skipEmpty && c.isEmpty(line)
 }
 
 func (s *Syntax) isNull(cell []byte) bool { return len(cell) == 0 || string(cell) == s.Null }
@@ -85,6 +104,27 @@ func (d *delimited) addScalars(c *column, text []byte, cells []extent, rows int)
 	return nil
 }
 
+// addEach is for the columns whose cells take more than that: attributes, lists, which may end in a comma, and strings with escapes.
+func (d *delimited) addEach(c *column, text []byte, cells []extent, rows int) (err error) {
+	for i := range rows {
+		cell := cells[i*d.Width]
+		switch value := cell.of(text); {
+		case d.isNull(value):
+			c.null(0)
+		case c.form == columnar.Map:
+			err = d.attributes.add(c, value, d.format)
+		case c.form == columnar.List:
+			err = c.addDotted(bytes.TrimSuffix(value, []byte{','}), ',', 0)
+		default:
+			err = c.add(unescaped(value), 0)
+		}
+		if err != nil {
+			return placed(cell.from, err)
+		}
+	}
+	return nil
+}
+
 // splitAll appends the cells of some rows.
 func (s *Syntax) splitAll(cells []extent, text []byte, rows []extent) (_ []extent, err error) {
 	quoted := s.Quote != 0 && len(rows) > 0 && bytes.IndexByte(text[rows[0].from:rows[len(rows)-1].to], s.Quote) >= 0
@@ -100,7 +140,7 @@ func (s *Syntax) split(cells []extent, text []byte, row extent, quoted bool) (_ 
 	if quoted {
 		cells, err = s.splitQuoted(cells, text, row)
 	} else {
-		cells = splitAt(cells, text, row, s.Delimiter, s.Width+2)
+		cells = s.splitPlain(cells, text, row, s.Width+2)
 	}
 	n, last := len(cells)-first, len(cells)-1
 	switch {
@@ -114,6 +154,23 @@ func (s *Syntax) split(cells []extent, text []byte, row extent, quoted bool) (_ 
 		return cells, flawAt(row.from, "the row has %d of %d cells: %q. If it is a comment, %s", n, s.Width, brief(row.of(text)), advise("comment=#"))
 	}
 	return cells, flawAt(row.from, "the row has %d of %d cells: %q", n, s.Width, brief(row.of(text)))
+}
+
+// splitPlain appends the cells of a row that has no quotes. It may stop once there are so many.
+func (s *Syntax) splitPlain(cells []extent, text []byte, row extent, most int) []extent {
+	if !s.Runs {
+		return splitAt(cells, text, row, s.Delimiter, most)
+	}
+	for at, limit := row.from, len(cells)+most; at < row.to && len(cells) < limit; at++ {
+		from := at
+		for at < row.to && text[at] > ' ' {
+			at++
+		}
+		if at > from {
+			cells = append(cells, extent{from, at})
+		}
+	}
+	return cells
 }
 
 // splitAt appends the parts of a row between its delimiters. It may stop once there are so many.
@@ -155,7 +212,10 @@ func (c *cutter) readNames(at int) ([]string, error) {
 	for i, cell := range cells {
 		names[i] = string(cell.of(line))
 	}
-	return c.cellNames(trimmed(names)), placed(at, err)
+	if c.Format != VCF {
+		names = c.cellNames(trimmed(names))
+	}
+	return names, placed(at, err)
 }
 
 // cellNames gives each cell a name of its own, as DuckDB does, from those that some have.

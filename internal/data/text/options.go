@@ -21,12 +21,13 @@ type Options struct {
 	// Declared are more types, of columns that the files need not have.
 	Declared map[string]string
 
-	delimiter, quote *byte
-	header           *bool
-	skip             *int
-	comment, null    string
-	names            []string
-	dates            Reading
+	said                 []string
+	delimiter, quote     *byte
+	header               *bool
+	skip                 *int
+	comment, null, empty string
+	names                []string
+	dates                Reading
 }
 
 var optionsMark = regexp.MustCompile(`#[a-z]+=[^/]*$`)
@@ -70,6 +71,12 @@ var setters = map[string]func(o *Options, value string) error{
 		}
 		return nil
 	},
+	"empty": func(o *Options, value string) error {
+		if o.empty = value; value != keepEmpty && value != skipEmpty {
+			return errors.New("it must be keep or skip")
+		}
+		return nil
+	},
 	"comment": func(o *Options, value string) error { o.comment = unescape(value); return nil },
 	"null":    func(o *Options, value string) error { o.null = unescape(value); return nil },
 	"names": func(o *Options, value string) error {
@@ -108,11 +115,22 @@ func ParseOptions(text string) (*Options, error) {
 		if setters[name] == nil {
 			return nil, fmt.Errorf("there is no option %q: choose from %s", name, sortedKeys(setters))
 		}
+		o.said = append(o.said, name)
 		if err := setters[name](o, value); err != nil {
 			return nil, fmt.Errorf("the option %q is not valid: %w", option, err)
 		}
 	}
 	return o, nil
+}
+
+// suit refuses an option that a format would ignore.
+func (o *Options) suit(format Format) error {
+	for _, name := range o.said {
+		if !slices.Contains(strings.Fields("format types "+grammars[format].options), name) {
+			return fmt.Errorf("the format %s has no option %q", format, name)
+		}
+	}
+	return nil
 }
 
 func character(value string, named map[string]byte) (*byte, error) {
