@@ -94,6 +94,9 @@ const (
 	PrefixWrites = 3500
 )
 
+// MachineRate is the bytes a second that the machine with the relays is taken to have, in the model of AWS and until a relay is found slow.
+const MachineRate = 12_500_000_000 / 8
+
 // PartInterval is how often each of so many ranks can send a part of its output. It leaves a third of a rank's share of the
 // prefix's writes for its other objects. A small job is paced like one of 1,000, since it may share the prefix with others.
 // Without a known link it is zero, since the store may be a disk.
@@ -104,13 +107,6 @@ func (l Limits) PartInterval(ranks int) time.Duration {
 	}
 	return max(least, time.Duration(float64(ranks)/(forParts*PrefixWrites)*float64(time.Second)))
 }
-
-// TwoLevelsFrom is the number of ranks from which an exchange through the store goes along the rows of a grid and then down its columns.
-const TwoLevelsFrom = 144
-
-// ObjectSize returns the bytes at which such an exchange writes an object. They grow with the job, so
-// that all ranks' links together, at 625 Mbit/s, make 2,400 writes a second, where a prefix allows 3,500.
-func ObjectSize(ranks int) int { return max(2*mib, 32<<10*ranks) }
 
 const (
 	// gridFrom is the number of ranks from which the grid is better, unless links

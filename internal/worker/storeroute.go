@@ -39,12 +39,10 @@ func (w *worker) lastRung() *mesh.Store {
 // send takes the exchange's frames.
 func (w *worker) send(frames []wire.Frame) {
 	if w.settings.Exchange == control.ViaStore {
-		frames = slices.DeleteFunc(frames, func(f wire.Frame) bool {
-			if f.Kind.IsOfCall() {
-				w.stored.Send(f, nil)
-			}
-			return f.Kind.IsOfCall()
-		})
+		for _, f := range frames {
+			w.stored.Send(f, nil)
+		}
+		return
 	}
 	// Before mesh.Start returns, the only frames to send are answers to
 	// acknowledgement requests. They can be dropped, since the peer asks again.
@@ -75,9 +73,11 @@ func (w *worker) runStoreRoute(ctx context.Context) {
 }
 
 // Latency returns about how long the route through the store makes a call take, or zero while it is not in use.
-func (r *Round) Latency() time.Duration {
-	if !r.Exchange.HasFar() {
-		return 0
+func (r *Round) Latency() time.Duration { return r.w.latency() }
+
+func (w *worker) latency() time.Duration {
+	if w.settings.Exchange == control.ViaStore {
+		return storeroute.RoundTrip(w.settings.Ranks)
 	}
-	return storeroute.RoundTrip(r.Settings.Ranks)
+	return w.stored.Latency(w.exchange.Far)
 }

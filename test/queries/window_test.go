@@ -72,6 +72,13 @@ func TestAPartitionMayBeLargerThanAWorker(t *testing.T) {
 	})
 }
 
+// The segments do not fit at once either, so several steps use one set of summaries.
+func TestSegmentsAreSpilled(t *testing.T) {
+	withTables(t, events(60_000), func(j judge) {
+		j.answersEach(t, locksteptest.Options{Ranks: 1, Memory: scarceMemory}, "SELECT id, count(x) OVER w, rank() OVER w, sum(x) OVER w FROM t WINDOW w AS (ORDER BY o)")
+	})
+}
+
 func TestAWindowsTiesGoByTheValuesOfTheRows(t *testing.T) {
 	withTables(t, events(12_000), func(j judge) {
 		for _, options := range []locksteptest.Options{{Ranks: 2}, {Ranks: 3, Memory: scarceMemory}} {
@@ -86,5 +93,15 @@ func TestAWindowsTiesGoByTheValuesOfTheRows(t *testing.T) {
 				must(t, j.checkOutput(queries.Query{Text: want}, "FROM '"+job.Out+"/*.parquet'"))
 			}
 		}
+	})
+}
+
+// The table is large enough for the rows behind each partition's first to be dropped before the sort.
+func TestTheFirstRowsOfPartitionsAreFoundAmongNulls(t *testing.T) {
+	withTables(t, events(100_000), func(j judge) {
+		j.answersEach(t, locksteptest.Options{Ranks: 2}, `SELECT * FROM t QUALIFY row_number() OVER (PARTITION BY p, id // 900 ORDER BY x DESC, id) = 1
+			SELECT id, dense_rank() OVER w FROM t WINDOW w AS (PARTITION BY id // 30 ORDER BY s NULLS FIRST) QUALIFY rank() OVER w <= 1
+			SELECT id, count(*) OVER (w ROWS BETWEEN 1 PRECEDING AND 3 FOLLOWING) FROM t WINDOW w AS (PARTITION BY p ORDER BY id) QUALIFY rank() OVER w < 2
+			SELECT DISTINCT ON (p) p, id FROM t ORDER BY p, l DESC, id`)
 	})
 }

@@ -102,6 +102,29 @@ func (t *Table) weighText() error {
 	return nil
 }
 
+// pruneText is Prune for a table that has all its fields. It goes by the partition values, so a file stays or goes whole.
+func (t *Table) pruneText(mayPass func(int, Bounded) []bool) error {
+	for i := range t.Files {
+		f := &t.Files[i]
+		constants, err := t.constants(f.File)
+		if err != nil {
+			return err
+		}
+		if len(constants) > 0 {
+			t.keep(f, slices.Repeat(mayPass(1, partitionBounds(constants)), len(f.Groups)))
+		}
+	}
+	return nil
+}
+
+// partitionBounds are a text file's partition values, by field, as the Bounded of one row group.
+type partitionBounds map[int][]byte
+
+func (p partitionBounds) Bounds(field int) []columnar.Bounds {
+	value, isKnown := p[field]
+	return []columnar.Bounds{{Nulls: value == nil, Values: !isKnown || value != nil, NaNs: !isKnown, Least: value, Greatest: value}}
+}
+
 // keepFirstText is KeepFirst. It can go only by the rows that Inspect has seen.
 func (t *Table) keepFirstText(rows int64) {
 	for i, f := range t.Files {
@@ -168,7 +191,6 @@ func (o *Opener) OpenText(ctx context.Context, f listing.File, held *Held) (_ *t
 type TextScan struct {
 	*text.Scan
 	ctx        context.Context
-	whole      *columnar.Schema
 	conversion *columnar.Conversion
 	options    parquet.ReadOptions
 }
@@ -185,11 +207,14 @@ func (o *Opener) ScanText(ctx context.Context, f listing.File, held *Held, from,
 	}
 	const rows, bytes, window = 8192, 4 << 20, 16 << 20
 	options.BatchRows, options.BatchBytes = cmp.Or(options.BatchRows, rows), cmp.Or(options.BatchBytes, bytes)
-	own := text.ScanOptions{ChunkBytes: chunkBytes, Window: cmp.Or(options.Window, window), RowBytes: options.RowBytes, Held: held.orNil()}
+	own := text.ScanOptions{
+		Schema: o.whole, Leaves: conversion.Converter(options.Fields, false).Leaves,
+		ChunkBytes: chunkBytes, Window: cmp.Or(options.Window, window), RowBytes: options.RowBytes, Held: held.orNil(),
+	}
 	if held != nil {
 		own.Window = 4 * heldPart
 	}
-	return &TextScan{file.Scan(ctx, from, to, own), ctx, o.whole, conversion, options}, nil
+	return &TextScan{file.Scan(ctx, from, to, own), ctx, conversion, options}, nil
 }
 
 // Next returns the next reader, or text.ErrEnd.
@@ -216,6 +241,6 @@ func (r *TextReader) Next(b *columnar.Batch) error {
 	}
 	rows := max(1, min(s.options.BatchRows, s.options.BatchBytes/(1+r.converter.AddedBytes)))
 	return r.converter.Convert(b, func(own *columnar.Batch) (int, error) {
-		return r.Read(s.ctx, own, s.whole, r.converter.Leaves, rows, s.options.BatchBytes)
+		return r.Read(s.ctx, own, rows, s.options.BatchBytes)
 	})
 }

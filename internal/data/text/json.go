@@ -170,6 +170,9 @@ func (o *jsonObserver) learn(s *shape, token string) error {
 			if err != nil {
 				return err
 			}
+			if len(s.children) >= mostCells && o.depth == 1 {
+				return fmt.Errorf("the rows have more than %d keys, which is the limit", mostCells)
+			}
 			return o.learn(s.member(string(name)), token)
 		})
 	case token == "[" && s.takeForm(columnar.List):
@@ -195,9 +198,7 @@ type objects struct {
 }
 
 func newObjects(_ *File, fields []*column) parser {
-	table := &column{form: columnar.Struct, children: fields}
-	eachLeaf(fields, func(leaf *column) { table.leaves = append(table.leaves, leaf) })
-	return &objects{table: table}
+	return &objects{table: &column{form: columnar.Struct, children: fields, leaves: leavesOf(fields)}}
 }
 
 func (p *objects) parse(text []byte, rows []extent) error {

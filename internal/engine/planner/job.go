@@ -9,6 +9,7 @@
 //	operand.go   chooses the table that a join holds
 //	begin.go     checks a query, and expect.go refuses one that would run away
 //	table.go     what is known of a table or a spool
+//	recut.go     has chunks that many ranks would each fetch written again in small parts
 //	job.go       plans each round, and says when the job is done
 //	steps.go     begins a step, and ends it or gives it up
 //	forecast.go  the steps that are yet to come
@@ -23,6 +24,7 @@
 //	memory.go    how a worker's memory is divided
 //	ranks.go     how many ranks there are, and must be
 //	shares.go    a table's splits, their morsels, and the requests for those
+//	deal.go      directs a round while it runs
 //	passes.go    those that larger workers have left unfinished
 //	smaller.go   plans a round again that was too much for a worker
 //	loading.go   divides a join whose partitions take too long to load
@@ -58,6 +60,8 @@ type job struct {
 	// Tables and Spools are those that are still to be read, by their numbers. A spool is the plan.Done.Where of its sinks.
 	Tables map[int]*Table
 	Spools map[int][][]byte
+	// Recuts are by nameOf their files.
+	Recuts map[string][]listing.Recut
 	// Flow is the encoded flow. Its Step is the one of which Step plans the rounds.
 	Flow []byte
 	Step *step
@@ -91,7 +95,9 @@ type setting struct {
 	Footers   int64
 	Output    output
 	MemoryCap memoryCap
-	// Bulky is set once a plan.Result has been.
+	// Guarded is as in the Query.
+	Guarded bool
+	// Bulky is set once a plan.Done has been.
 	Bulky bool
 
 	saved *lockstep.Saved
@@ -125,29 +131,35 @@ func (j *job) takeResults(ctx context.Context) error {
 	if err != nil {
 		return lockstep.Fatal(fmt.Errorf("reading the ranks' reports: %w", err))
 	}
+	if p.Phase == recutting {
+		j.takeRecuts(results)
+		return nil
+	}
 	j.Totals.SecondCopies.addRequests(s.Round, results)
 	if p.Phase != sampling && p.Phase != finishing && !p.catchesUp() {
 		j.plan.Notes["stages"] = stageTimes(results)
 		v := j.Totals.Speeds[p.spec.Label]
 		j.Totals.Speeds[p.spec.Label] = speed{v.Took + slices.Max(s.Took).Seconds(), v.Modelled + p.Modelled, v.Slowdown}
 	}
-	taken, err := p.take(results)
+	seals, err := DecodeSeals(s.Seals)
+	var taken taken
+	if err == nil {
+		taken, err = p.take(results, seals)
+	}
 	if err != nil {
 		return lockstep.Fatal(fmt.Errorf("round %d of the join does not add up: %w", s.Round, err))
 	}
-	j.Totals.SecondCopies.addLeft(s.Round, taken.left)
+	j.Totals.SecondCopies.addMoved(s.Round, taken.Moved, results, s.Reports)
 	if taken.mismatch != nil {
 		j.Totals.Mismatches = append(j.Totals.Mismatches, fmt.Sprintf("round %d: %v", s.Round, taken.mismatch))
 	}
-	if taken.void {
-		j.plan.Discard = s.Files
-	}
+	j.plan.Keep = append([]int{}, taken.Kept...)
 	if !taken.anew && taken.shortage == nil {
 		p.watchLoading(results)
 		return nil
 	}
 	j.Totals.GivenUp++
-	if p.Progress.Written > 0 && p.writesOutput() {
+	if j.plan.Keep = []int{}; p.Progress.Written > 0 && p.writesOutput() {
 		j.plan.DiscardAll, j.plan.SparedRounds = true, p.After
 	}
 	if taken.shortage == nil {
@@ -179,6 +191,12 @@ func (j *job) next(ctx context.Context) (*lockstep.Plan, error) {
 		maps.Copy(round.Notes, j.Totals.lastNotes())
 		round.Commit = true
 		return round, nil
+	}
+	if j.Setting.saved.Plan == nil && p.Phase != finishing {
+		var err error
+		if p.Uncut, err = j.chooseRecuts(ctx); err != nil {
+			return nil, err
+		}
 	}
 	for _, t := range j.Tables { // The footers make room for the plan.
 		t.in, t.sampled = nil, pilotSample{}
@@ -244,6 +262,7 @@ func resume(s *lockstep.Saved, leastCap int64) (*job, error) {
 	for number, t := range j.Tables {
 		t.Catalog = catalogs[number]
 	}
+	j.linkRecuts()
 	if err == nil {
 		err = exactjson.Unmarshal(j.Flow, &j.flow)
 	}

@@ -27,6 +27,11 @@ type Partners struct {
 
 func (p *Partners) paddingRow() int32 { return p.Groups.Rows(p.Padding)[0] }
 
+// AreAlike reports whether no row is far larger than the mean.
+func (p *Partners) AreAlike() bool {
+	return (p.Widest-p.Rows.Growth())*p.Rows.Rows() <= 4*p.Rows.Size()
+}
+
 // Append adds some rows.
 func (p *Partners) Append(b *columnar.Batch) error { return p.add(b, p.Rows.Append) }
 
@@ -63,7 +68,7 @@ type Choice struct {
 // Chosen returns rows of a set by themselves, as a plan.Load with Only gives them, in batches of about
 // so many bytes. The schema has the partners' columns. Several consumers get them in no order.
 func Chosen(schema *columnar.Schema, batchBytes int, choices ...Choice) op.Rows {
-	c := &chosen{matcher: &Matcher{schema: schema, batchBytes: batchBytes}}
+	c := &chosen{matcher: &Matcher{schema: schema, batchBytes: batchBytes, joiners: new(op.Spares[joiner])}}
 	for _, all := range choices {
 		for keys := range slices.Chunk(all.Keys, plan.ChunkRows) {
 			c.chunks = append(c.chunks, Choice{all.Partners, keys})
