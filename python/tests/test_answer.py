@@ -251,7 +251,9 @@ def test_python_is_refused_as_the_command_is(temporary):
 
 
 def test_a_killed_python_leaves_nothing(temporary):
-    program = "import os, lockstep._command as c\nwith c.temporary_location([]) as url: print(url, flush=True); os.read(0, 1)"
+    program = (
+        "import os, lockstep._command as c\nwith c.temporary_location([], OSError) as url: print(url, flush=True); os.read(0, 1)"
+    )
     with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as python:
         place = Path(python.stdout.readline().strip())
         assert place.is_dir()

@@ -200,7 +200,7 @@ def run(
 
 def _temporary_location(flags: Mapping[str, Flag]) -> AbstractContextManager[str]:
     deciding = ("scratch", "lambda_", "hosts", "launcher", "env_file")
-    return _command.temporary_location(_spell_all({name: flags.get(name) for name in deciding}))
+    return _command.temporary_location(_spell_all({name: flags.get(name) for name in deciding}), Refused)
 
 
 def _repeatable(arguments: Collection[Any]) -> list[Any]:

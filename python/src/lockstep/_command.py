@@ -17,8 +17,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn, TextIO
 
-from lockstep._errors import Refused
-
 EXECUTABLE = Path(__file__).parent / "bin" / "lockstep"
 # The command writes this before it draws its bar again, or prints a line in its place.
 CLEAR_LINE = b"\r\x1b[K"
@@ -139,7 +137,7 @@ def run(arguments: Sequence[str], show_progress: bool, given: str | None = None)
 
 
 @contextmanager
-def temporary_location(arguments: Sequence[str]) -> Iterator[str]:
+def temporary_location(arguments: Sequence[str], refusal: type[Exception]) -> Iterator[str]:
     """Gives the URL of an output location. The command removes it afterwards, even if this process is killed."""
     lifeline, held = _lifeline()
     with open(held, "wb", buffering=0) as holding, tempfile.TemporaryFile() as stderr:
@@ -167,7 +165,7 @@ def temporary_location(arguments: Sequence[str]) -> Iterator[str]:
         stderr.seek(0)
         said = stderr.read().decode(errors="replace")
         if not url:
-            raise Refused(said.removeprefix("lockstep: ").strip())
+            raise refusal(said.removeprefix("lockstep: ").strip())
         sys.stderr.write(said)
 
 
