@@ -39,3 +39,17 @@ func TestAWaveTakesASlowLinkOnlySecondsAndStillFillsAPart(t *testing.T) {
 		t.Errorf("a wave has %.0f MiB", size)
 	}
 }
+
+func TestALookupWhoseFixedCostsFillALifeFailsSoonToo(t *testing.T) {
+	h := withFixedCosts(t, 0, 0)
+	h.change(t, func(p *step) { p.job.Plan = PlanLookup })
+	var err error
+	for rounds := 0; err == nil && !h.plan.Commit; rounds++ {
+		if h.plan.Label == "probe" {
+			h.fixed = 0.8 * h.saved.Lifetime.Seconds()
+		}
+		if _, err = h.next(t); rounds == 60 {
+			t.Fatalf("it goes on with rounds of %d rows", h.task().Work[0].Rows)
+		}
+	}
+}
