@@ -59,17 +59,17 @@ The seals of a dead worker count, since their parts are durable and the log name
 
 ## What it gains
 
-The model is three runs in turns on an idle machine, without and with this change. The others are single runs on five busy cores, in times a clean run, and the figures before are from earlier single runs.
+The model is three runs in turns on an idle machine, without and with this change. The others are runs on five cores of a machine with a load of 30 to 170, in times a clean run, and the figures before are from earlier single runs.
 
 | | Before | After |
 |---|---|---|
 | The model, flat link, s | 12.1, 11.7, 11.8 | 11.6, 11.8, 12.0 |
 | With the burst, s | 10.2, 12.5, 9.9, always in two rounds | 8.6, 8.2, 9.9, always in one |
 | What a death and a slow link add, s | 1.5, 2.1, 2.1 | 1.7, 1.0, 0.9 |
-| One of 16 workers dies each second | 6.7 | DEATHS |
-| 30M of 31M rows come from one morsel | 4.6 | HOT |
-| Twelve of 16 links have a tenth of the others' rate | 4.0 | SLOW |
-| A job of 2, 5 and 10 lifetimes | 1.1, 1.4, 2.0 | LIVES |
+| One of 16 workers dies each second | 6.7 | 2.2, 2.9, 2.5 |
+| 30M of 31M rows come from one morsel | 4.6 | 1.3, 1.6, 1.4 |
+| Twelve of 16 links have a tenth of the others' rate | 4.0 | 2.2 |
+| A job of 2, 5 and 10 lifetimes | 1.1, 1.4, 2.0 | 1.04, 1.36, 1.67 |
 
 Seals, dealing and the dropped count landed together, and were not timed apart. A seal costs a write: a worker with four waves made 11 requests for 9.
 `run`, `schedule` and the two files for the store grew from 3,787 lines to about 4,550, although the judging of lateness went. The dealer alone has about 950.

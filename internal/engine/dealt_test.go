@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -141,6 +142,36 @@ func TestASortedTableKeepsItsOrderOverSeveralRounds(t *testing.T) {
 				t.Errorf("the rounds were %q", labels(result))
 			}
 			joined.checkOrder(t, job)
+		})
+	}
+}
+
+// In the last two of three probe rounds, rank 2 does nothing but wait to be stopped. Its heirs need the match flags that it has saved, and then each other's.
+func TestSecondServersFinishTheBucketsOfAWorkerThatDoesNothing(t *testing.T) {
+	left, right := sortedTables()
+	for _, how := range []join.Kind{join.Right, join.Full} {
+		t.Run(string(how), func(t *testing.T) {
+			t.Parallel()
+			joined := trial{left: left, right: right, args: join.Args{How: how, Plan: join.PlanShuffle, MinRounds: 3}, options: locksteptest.Options{Ranks: 4}}
+			result := joined.check(t, joined.start(t, around(func(ctx context.Context, r *lockstep.Round, step lockstep.Step) error {
+				if r.Rank() != 2 || r.Number() < 4 || r.Number() > 5 {
+					return step(ctx, r)
+				}
+				for orders := (plan.Orders{}); !orders.Stop; {
+					select {
+					case data := <-r.Orders():
+						if err := json.Unmarshal(data, &orders); err != nil {
+							return err
+						}
+					case <-ctx.Done():
+						return ctx.Err()
+					}
+				}
+				return nil
+			})))
+			if labels(result) != "sample build probe probe probe" {
+				t.Errorf("the rounds were %q", labels(result))
+			}
 		})
 	}
 }
