@@ -58,9 +58,6 @@ func (b *binder) table(s *source, env environment) relation {
 		for i, w := range e.with {
 			if columnar.SameName(w.name.text, s.table) {
 				r := b.query(w.query, environment{e.with[:i], e.parent, e.outer, nil}).renamed(w.columns)
-				if w.isShared(r.node) {
-					r.node = &Shared{r.node, w.name.at}
-				}
 				return relation{r.node, distinctNames(r.names)}
 			}
 		}
@@ -76,20 +73,6 @@ func (b *binder) table(s *source, env environment) relation {
 		scan.Out, names = append(scan.Out, b.newColumn(t)), append(names, given.Schema.Fields[i].Name)
 	}
 	return relation{scan, distinctNames(names)}
-}
-
-// isShared reports whether all uses of a WITH table should read one result, though no filter of theirs can then go into it.
-// That pays for a grouping, which reads many rows and gives few.
-func (w withTable) isShared(node Node) bool {
-	switch n := node.(type) {
-	case *Project:
-		return w.isShared(n.Input)
-	case *Filter:
-		return w.isShared(n.Input)
-	case *Aggregate, *Distinct:
-		return !w.inlined
-	}
-	return false
 }
 
 func (b *binder) join(s *source, env environment) (Node, *scope) {

@@ -125,7 +125,7 @@ func (p *parser) with() []withTable {
 			w.columns = p.columnNames()
 		}
 		p.expect("as")
-		w.inlined = !p.skip("materialized") && p.skip("not materialized")
+		_ = p.skip("materialized") || p.skip("not materialized") // It changes no answer.
 		w.query = parenthesized(p, p.query)
 		return w
 	})

@@ -24,7 +24,6 @@ type withTable struct {
 	name    token
 	columns []token
 	query   *query
-	inlined bool // by NOT MATERIALIZED
 }
 
 // A selection is the clauses from SELECT to QUALIFY.

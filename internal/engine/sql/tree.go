@@ -139,8 +139,8 @@ type Window struct {
 	Out []*expr.Expr
 }
 
-// Shared gives the rows of its input, which are computed once for all copies of one place in the text.
-// A window needs that, since it decides its ties by the columns that are read.
+// Shared gives the rows of its input, which must be the same in all copies of one place in the text.
+// A window decides its ties by the columns that are read, and those could differ.
 type Shared struct {
 	Input Node
 	At    int
