@@ -36,9 +36,9 @@ func (c *cutter) prepared(top *Node) bool {
 			c.For = n.Scan.Table - c.Tables
 		case n.traits().lower != nil:
 			n.traits().lower(c, n)
-		case n.needsSwap():
+		case n.needsSwap() && !c.worthSifting(n): // Its probe rows will be held, so it matters most that they are few.
 			lowerCondition(n)
-		case n.Join != nil && c.spareKeys(n):
+		case n.Join != nil && !n.needsSwap() && c.spareKeys(n):
 		case n.Join != nil && c.worthSifting(n):
 			c.sift(n)
 		case n.held() == nil || c.local(n.held()) && !c.thinSamples(n) && c.readOnce(n):

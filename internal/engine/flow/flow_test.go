@@ -202,6 +202,18 @@ func TestASelectiveJoinIsSiftedByItsBroadcastKeys(t *testing.T) {
 	}
 }
 
+func TestAJoinIsSiftedBeforeItsConditionMakesItHoldItsProbeRows(t *testing.T) {
+	steps := func(selective bool) string {
+		n := inner(scan(0, 1e5), scan(1, 1e9))
+		n.Rows, n.Join.Pairs, n.Join.Selective, n.Join.Condition = 1e5, false, selective, below(1, 2)
+		n.Join.Alone[skew.Build].Matched, n.Join.Fields = true, [2][]int{skew.Build: {0, 0}}
+		return labels(t, n, Room{8, 1e9})
+	}
+	if sifted, whole := steps(true), steps(false); strings.Contains(sifted, "spill") || !strings.Contains(whole, "spill") {
+		t.Errorf("the steps are %q if few rows match, and otherwise %q", sifted, whole)
+	}
+}
+
 func TestManyRanksDoNotEachReadEveryRanksSamples(t *testing.T) {
 	root := node(1e8, scan(0, 1e8))
 	root.Sort = &plan.Order{Keys: byBoth}
