@@ -83,6 +83,8 @@ func (o *optimizer) distinct(list []*expr.Expr) float64 {
 		switch n := s.maker; n.op {
 		case scanning:
 			product *= n.scan.distinct(mapped(s.values, func(e *expr.Expr) *expr.Expr { return o.inline(n, e) }))
+		case unnesting:
+			product *= min(n.rows, o.distinctElements(n, s.values))
 		default:
 			values := mapped(columnsOf(s.values...), func(c int) *expr.Expr { return o.columns[c].value })
 			if all(values, func(e *expr.Expr) bool { return e != nil }) {
@@ -199,6 +201,8 @@ func (o *optimizer) chooseSampled(n *node) {
 	for i := len(wanted) - 1; i >= 0; i-- { // A value reads only earlier columns.
 		if c := o.columns[i]; wanted[i] && c.maker.op == scanning {
 			c.maker.scan.Sampled = append(c.maker.scan.Sampled, c.value.Columns()...)
+		} else if wanted[i] && c.maker.op == unnesting {
+			want(c.maker.unnest.lists...)
 		} else if wanted[i] {
 			want(c.value)
 		}

@@ -249,6 +249,12 @@ func TestDistinctValuesAreEstimatedWithinAFactorOfThree(t *testing.T) {
 	}
 }
 
+func TestTheGroupsOfElementsAreEstimatedFromTheSample(t *testing.T) {
+	if rows := planOf(t, "SELECT e, count(*) FROM huge, unnest([j, j + 10]) u(e) GROUP BY e").Root.Rows; rows < 30 || rows > 120 {
+		t.Errorf("60 groups are taken for %g", rows)
+	}
+}
+
 func TestAConditionDoesNotDoubleAtEachSubquery(t *testing.T) {
 	text := "SELECT k FROM big"
 	for i := range 20 {

@@ -79,6 +79,30 @@ func (s *scanned) distinct(values []*expr.Expr) float64 {
 	return max(distinct, 1)
 }
 
+// distinctElements estimates how many strings some lists have, in the rows that pass. Without a sample it returns the guess.
+func (s *scanned) distinctElements(lists *expr.Expr, guess float64) float64 {
+	const mostElements = 1 << 16
+	var runs [][]uint64
+	evaluator, results, drawn := s.compile(lists), columnar.NewBatch(columnar.SchemaOf(lists.Type.Field("value"))), 0.0
+	for i, b := range s.Sample {
+		rows, hashes := s.passed[i], []uint64(nil)
+		for n := 0; len(rows) > 0 && len(hashes) < mostElements/len(s.Sample); rows = rows[n:] {
+			n = min(len(rows), 1+len(s.passed[i])-len(rows)) // It doubles, since one list may be very long.
+			if results.Reset(); evaluator.Eval(results.Columns, b, rows[:n]) != nil {
+				return guess
+			}
+			for slot, c := 0, &results.Columns[0]; slot < c.Slots(); slot++ {
+				hashes = append(hashes, xxh3.Hash(c.Bytes(slot)))
+			}
+		}
+		runs, drawn = append(runs, hashes), drawn+float64(b.Rows())*(1-float64(len(rows))/max(float64(len(s.passed[i])), 1))
+	}
+	if drawn == 0 {
+		return guess
+	}
+	return max(extrapolate(runs, drawn/s.Rows), 1)
+}
+
 // hashes returns one for each row that passes, by batch.
 func (s *scanned) hashes(values []*expr.Expr) (hashes [][]uint64, ok bool) {
 	hashes = mapped(s.passed, func(rows []int32) []uint64 { return make([]uint64, len(rows)) })

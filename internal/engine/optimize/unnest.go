@@ -70,6 +70,18 @@ func (o *optimizer) elements(n *node) float64 {
 	return max(s.FieldBytes(field)/float64(leafBytes*(s.Schema.Fields[field].End-s.Schema.Fields[field].First)), 1)
 }
 
+// distinctElements estimates how many values some expressions of an unnest's columns have together. It goes by the sample, if the list is of one table.
+func (o *optimizer) distinctElements(n *node, values []*expr.Expr) float64 {
+	list, from := n.unnest.lists[0], o.sources(n.unnest.lists[:1])
+	if len(n.unnest.lists) > 1 || len(from) != 1 || from[0].maker.op != scanning || !from[0].values[0].Equal(list) {
+		return n.rows
+	}
+	element, position := expr.Column(0, list.Type.Children[0]), expr.Column(1, expr.Type{Kind: expr.BigInt})
+	parts := replaceColumns(expr.Pack(values...), func(c *expr.Expr) *expr.Expr { return n.unnest.parts[c.Index] })
+	all := must(expr.Call(expr.OpTransform, o.inline(from[0].maker, list), expr.Lambda(expr.Whole(parts), element, position)))
+	return from[0].maker.scan.distinctElements(all, n.rows)
+}
+
 func (o *optimizer) lowerUnnest(n *node, needed []int, padded bool) relation {
 	u := n.unnest
 	kept := slices.DeleteFunc(slices.Clone(needed), func(c int) bool { return u.parts[c] != nil })
