@@ -66,7 +66,7 @@ def test_a_dry_run_shows_the_steps_and_writes_nothing(night):
 @pytest.mark.parametrize(
     ("query", "column"),
     [
-        ("SELECT rank() OVER () FROM t", 8),
+        ("SELECT mode(k) OVER () FROM t", 8),
         ("SELECT nope FROM t", 8),
         ("SELECT * FROM t a ASOF JOIN t b ON a.k < b.k", 19),
         ("SELECT * FROM u", 15),

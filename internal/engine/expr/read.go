@@ -39,14 +39,9 @@ func layoutOf(field columnar.Field, column int) *layout {
 	return build(stored, typeOf(stored), 0, 0)
 }
 
-// reader returns the kernel for a field or a member of type t. It touches only the columns that are wanted, and leaves the vectors of the others empty.
-func (l *layout) reader(t Type, wanted func(column int) bool) kernel {
-	var leaves []int
-	for i := l.first; i < l.end; i++ {
-		if wanted(i) {
-			leaves = append(leaves, i)
-		}
-	}
+// reader returns the kernel for a field or a member of type t. Of several columns it touches only those that are wanted, and leaves the vectors of the others empty.
+// A nil map wants all.
+func (l *layout) reader(t Type, wanted map[int]bool) kernel {
 	var r struct {
 		leafReader
 		starts []int32
@@ -60,7 +55,10 @@ func (l *layout) reader(t Type, wanted func(column int) bool) kernel {
 			return v
 		}
 		v.ints = r.ints
-		for _, i := range leaves {
+		for i := l.first; i < l.end; i++ {
+			if l.end-l.first > 1 && wanted != nil && !wanted[i] {
+				continue
+			}
 			c, slots := &columns[i], rows
 			if c.Leaf.MaxRep > 0 {
 				slots = convert(mem.Resize(&r.starts, len(rows)), c.Starts, rows)

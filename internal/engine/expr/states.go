@@ -34,7 +34,7 @@ type States struct {
 func NewStates(a *Aggregate, input *columnar.Schema) (*States, error) {
 	accumulator, partial := aggregates[a.Op].start(a)
 	s := &States{accumulator: accumulator, state: newVector(partial), result: newVector(a.Type), toState: newWriter(partial), toResults: newWriter(a.Type)}
-	s.read = s.toState.layout.reader(partial, func(int) bool { return true })
+	s.read = s.toState.layout.reader(partial, nil)
 	if input == nil {
 		return s, nil
 	}

@@ -51,8 +51,7 @@ func withinLambda(_ compiler, e *Expr) kernel { panic("expr: a " + e.Op + " by i
 // read returns the kernel of an expression that has a Path.
 func (c compiler) read(e *Expr) kernel {
 	if c.given == nil {
-		l := c.layout(e.Path())
-		return l.reader(e.Type, func(leaf int) bool { return l.end-l.first == 1 || c.leaves[leaf] })
+		return c.layout(e.Path()).reader(e.Type, c.leaves)
 	}
 	out := new(vector)
 	return func(_ []columnar.Column, rows []int32) *vector { return out.pick(c.given, rows) }
