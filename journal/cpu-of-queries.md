@@ -114,3 +114,13 @@ The general generator seldom draws this shape. With the test of cost taken out, 
 It found no wrong answer. Small tables never reach the grouping before a join, so it built a command in which that always pays, and compared 720 drawn queries with DuckDB's.
 They had outer joins, computed and constant keys, NULL, NaN, sums beyond 64 bits, filters that pass nothing, and groupings under joins, unions and limits. It did not count how many were rewritten.
 The usual build also gave DuckDB's answers to 23 queries that write NULL, empty and cut strings, and to four on 2.4 million rows with lists and partly read structs: with 256 MiB, as a shuffle, and on a grid of 64 with deaths.
+
+## A third look
+
+These are CPU-seconds of single runs on a busy machine, with TPC-H at scale 3 and TPC-DS at scale 1.
+
+| Change | Result |
+|---|---|
+| A join whose condition makes it hold its probe rows is sifted first | TPC-H's query 21 takes 2.0, for 8.3. DuckDB takes 2.1 |
+| An overlap that is spelled with `OR` goes by the index, with the bounds that all its branches imply | A tenth of DuckDB's CPU. It tested every pair |
+| Lost: computing a grouped `WITH` table once for all its uses (`d0904575`) | TPC-H's 15 took 1.0 for 1.6, and TPC-DS's 23 took 2.9 for 4.5. But its 31 took 5.1 for 1.0, and 39 took 3.2 for 1.3: the uses' filters no longer reach the scans. It needs a comparison of costs |

@@ -25,3 +25,9 @@ But its key is the list itself, so each list of genotypes would be hashed and wo
 What a body takes from outside is computed once for each list, and not for each element. Otherwise `[genotypes[i] FOR i IN chosen]` would read the list once for each position.
 
 **Members.** A member of an element is a column of the `Unnest`, as a member of a struct is one of the scan. The rest of the element is never copied.
+
+## What it costs
+
+On 200,000 variants of 100 samples, unnests and subqueries over a row's list take 0.04 to 0.9 of DuckDB 2.0's CPU. Each is one run, with one worker on 3 cores of a busy machine.
+Lambdas took 1.0 to 1.5, and take 0.35 to 0.83 since they read only the members that they use. Grouping the pieces of `string_split` takes 2.2.
+Of the night's statements, callrate takes 0.52, heterozygosity 0.61, spacing 1.6 and knockouts 3.6.

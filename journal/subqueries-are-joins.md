@@ -29,7 +29,7 @@ Some details decide whether the answer is right, or comes in time.
 - `INTERSECT ALL` and `EXCEPT ALL`. They must repeat a row by a count, which no operator does. They are refused.
 
 **The test.** The drawn queries have all of these forms, and `test/queries/subqueries_test.go` has the corners. All 22 of TPC-H gave DuckDB's answers at scale 3, with the texts of DuckDB's `tpch` extension, which are not in this repository.
-Of TPC-DS's 99 at scale 0.1, 82 did. Two more differ in the name of a `substring` column, which DuckDB 1.5.5 spells with `main.`, and the other 15 have windows.
+Of TPC-DS's 99 at scale 0.1, 82 did. Two more differ in the name of a `substring` column, which DuckDB 1.5.5 spells with `main.`, and the other 15 have windows. [All 99 do now](windows.md#what-it-costs).
 
 **What was slow.** Computing a subquery for every key is a waste if the outer query has few. TPC-H's 17th averaged over all parts, and then used a thousandth of them.
 So the optimizer looks for a filtered table from which the other side takes the key, and puts a semi join with a second scan of that table below the grouping (`optimize/reduce.go`).

@@ -37,3 +37,21 @@ which takes about three additions whatever its size. Nothing is subtracted, so `
 | Number all rows, and rewrite each function as joins and groupings on the number | No new operator, but three to five shuffles for a `rank` |
 | Let a worker read the neighbouring rows from an ordered spool | It needs a new kind of read in the executor, and prefix sums besides |
 | Send each segment its summaries through a union, and not a broadcast | All rows would be spooled once more. It would lift the limit on wide `RANGE` frames, and is the next step if that matters |
+
+## What it costs
+
+All 99 queries of TPC-DS at scale 1 give DuckDB 2.0's names, types and rows. They do so too on 3 workers of 96 MiB, of which one or two are killed in each query.
+
+These are ratios to DuckDB's CPU on 10 million rows, with one worker on 3 cores of a busy machine. Each is one run, and ours include 0.4 s to start the lab.
+
+| Window | Ratio |
+|---|---|
+| A `RANGE` frame | 0.13 |
+| The first row of each partition, by `QUALIFY` or `DISTINCT ON` | 1.0 and 0.9. They were 1.5 and 2.6 until only rows that tie with their partition's best value were sorted |
+| A moving average, a running sum, aggregates of whole partitions, `rank() <= 3` | 1.0 to 1.3 |
+| `lag` within a chromosome | 1.6 |
+| A moving median | 2.3 |
+| `row_number` or `rank` over the whole table | 3.3 to 3.6 |
+| `count(DISTINCT)` | 4.5 |
+
+The aggregate `first` was slower than `min` for finding that best value. About a quarter of a window's time goes to copying buffers that grow, which are not yet used again.
