@@ -86,14 +86,15 @@ func (s *scanned) distinctElements(lists *expr.Expr, guess float64) float64 {
 	evaluator, results, drawn := s.compile(lists), columnar.NewBatch(columnar.SchemaOf(lists.Type.Field("value"))), 0.0
 	for i, b := range s.Sample {
 		rows, hashes := s.passed[i], []uint64(nil)
-		for n := 0; len(rows) > 0 && len(hashes) < mostElements/len(s.Sample); rows = rows[n:] {
-			n = min(len(rows), 1+len(s.passed[i])-len(rows)) // It doubles, since one list may be very long.
+		for len(rows) > 0 && len(hashes) < mostElements/len(s.Sample) {
+			n := min(len(rows), 1+len(s.passed[i])-len(rows)) // It doubles, since one list may be very long.
 			if results.Reset(); evaluator.Eval(results.Columns, b, rows[:n]) != nil {
 				return guess
 			}
 			for slot, c := 0, &results.Columns[0]; slot < c.Slots(); slot++ {
 				hashes = append(hashes, xxh3.Hash(c.Bytes(slot)))
 			}
+			rows = rows[n:]
 		}
 		runs, drawn = append(runs, hashes), drawn+float64(b.Rows())*(1-float64(len(rows))/max(float64(len(s.passed[i])), 1))
 	}
