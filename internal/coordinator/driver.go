@@ -332,7 +332,7 @@ func (d *driver) perform(ctx context.Context, action machine.Action) {
 // forProgram returns the job's configuration with what the workers have said of themselves.
 func (d *driver) forProgram() Config {
 	config := d.Config
-	config.Memory = d.machine.Memory()
+	config.Memory, config.Exchange = d.machine.Memory(), d.machine.Exchange()
 	return config
 }
 

@@ -33,7 +33,7 @@ func (w *worker) heartbeat() {
 	heartbeat := &control.Heartbeat{
 		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Store: w.meter.stores.Contact(), HasMount: w.hasMount.Load(), Waiting: status.Waiting,
 	}
-	heartbeat.Usage.BytesStored = w.stored.Delivered()
+	heartbeat.Usage.BytesStored, heartbeat.Latency = w.stored.Delivered(), w.latency()
 	if m := w.mesh.Load(); m != nil {
 		s, u := m.Stats(), &heartbeat.Usage
 		heartbeat.Registered, heartbeat.Sandbox, heartbeat.Routes = true, s.Sandbox, m.Routes()

@@ -147,6 +147,8 @@ type Machine struct {
 	replanning string
 	// crashed says that the program has yet to be told of a crash.
 	crashed bool
+	// turnedToStore says that most workers have, although the job did not ask for it.
+	turnedToStore bool
 	// ranOnce is the attempt that all ranks finished last, if each of its steps certainly ran only once.
 	ranOnce *wire.Attempt
 	// lateFailure came after the commit. It ends the job only if a rollback withdraws the commit.
@@ -175,6 +177,7 @@ func New(c Config, log *joblog.History) *Machine {
 	m.missing = control.NewRankSet(c.Ranks)
 	m.yielder.random = rand.New(rand.NewPCG(uint64(log.Job), uint64(log.Epoch)))
 	m.detector.LinkRate = c.LinkRate
+	m.turnedToStore = c.Takeover && log.Plan != nil && log.Plan.Exchange == string(control.ViaStore)
 	m.meter.ended, m.meter.living = log.Usage()
 	m.meter.living.RaiseTo(c.Used.Beyond(m.meter.ended)) // Any worker that the log does not bar may come back.
 	var saved wire.Attempt

@@ -57,7 +57,7 @@ func (m *Machine) whyPlanIsUnfit() string {
 		return joblog.LessMemory
 	case m.crashed && m.log.Plan.Memory > 0:
 		return joblog.Crashed
-	case m.log.Plan.Memory > 0 && m.log.Plan.Exchange != "" && m.log.Plan.Exchange != string(m.config.Exchange):
+	case m.log.Plan.Memory > 0 && m.log.Plan.Exchange != "" && m.log.Plan.Exchange != string(m.Exchange()):
 		return joblog.OtherExchange
 	}
 	return ""

@@ -91,6 +91,7 @@ func (m *Machine) Tick() {
 	m.tendSpares()
 	m.noteFaults()
 	m.replanIfTooLong()
+	m.replanForStore()
 	m.replaceFailed()
 	m.replaceSlow(m.now - m.tickedAt)
 	m.tickedAt = m.now

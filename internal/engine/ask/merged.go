@@ -48,8 +48,8 @@ type Topic struct {
 	Number uint64
 }
 
-// Merges reports whether small requests are worth merging.
-func (a *Asker) Merges() bool { return a.Columns > 1 }
+// Merges reports whether small requests are worth merging. Through the store that would double their wait.
+func (a *Asker) Merges() bool { return a.Columns > 1 && a.Latency() == 0 }
 
 // Merged tries to get the first page of some of the group's requests, in bundles. It calls each once for every one, from the caller's
 // goroutine, with the Request to go on with. If reply is nil, that page must still be asked for.
