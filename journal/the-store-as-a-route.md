@@ -71,10 +71,22 @@ So the number of round trips decides, and a lookup has one for each wave. One ru
 
 The relays alone would take some 70 s if no frame crossed them twice, so the route by itself is no gain here. The plan has to know of it.
 
+The first plan is made before any worker knows its gateway. So workers report their latency, and once most have turned to the store, the coordinator has a young round planned again as for `--exchange store`.
+That plan has one wave and one morsel for each fill, and corners no longer merge requests, which doubled their trips. We did not measure these three apart, and the engine had meanwhile begun to [count work by the piece](work-by-the-piece.md).
+
+| One run each | Seconds | Reads, writes and refusals for each worker |
+|---|--:|---|
+| 64 workers | 26.3, short of CPU | 76, 25, 3 |
+| The same with a silent death and a slow link | 43.6 | 92, 32, 11 |
+| 1,000 workers | 48.4 | 144, 42, 0.6 |
+
+On 1,000 the round was given up at 2.2 s, the median rank had saved its buckets at 19.5 s, and the output was sealed at 41. Five hops cost a worker 800 MB each way, with headers that the model does not shrink.
+Our clean run of 1,000 did not end in the time that we gave it. An earlier one took 22 s, short of CPU, so the ratio is between 2.2 and, against the 64 workers' 12.7 s, 3.8. The goal was 3.
+
 ### Mixed gateways
 
 At first a row or column went to the relays whenever its cones would be over twice as slow and the relays would beat the store. With half of the gateways symmetric, that moved lines from cones that were 3 times as slow as direct links
-to relays that were 9 times as slow. The model took 34 s, though short of CPU. Now the threshold rises until the relays are no slower than the busiest cones that are left.
+to relays that were 9 times as slow. The model took 34 s, though short of CPU. Now the threshold rises until the relays are no slower than the busiest cones that are left. It then took 20 s, still short of CPU.
 
 ## Not done
 
