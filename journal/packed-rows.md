@@ -98,6 +98,25 @@ It would hold 130 MB more, and every row would look in a table that no cache hol
 
 Smaller waves, whose tables fit a cache, were tried on one machine: at most 500,000, 200,000 or 80,000 keys. `nightly` did not change, and a join in which few rows match took 10 to 12 s for 7, since its keys were asked for again.
 
+## The slice
+
+`bench/run slice:burst,flat` with `--profile`, three turns on 32 cores of a noisy host, every answer verified. The later build has the work on [pages](cheap-pages.md) and on dealing too.
+
+| | 0.1.0, flat | Now, flat | 0.1.0, burst | Now, burst |
+|---|--:|--:|--:|--:|
+| Workers' CPU, s | 146, 130, 144 | 100, 99, 96 | 198, 127, 138 | 89, 94, 89 |
+| Peak memory, MB | 1,231, 1,159, 1,230 | 707, 715, 691 | 1,212, 1,257, 1,255 | 950, 955, 923 |
+| The job, s | 14.0, 11.5, 14.1 | 10.8, 10.4, 10.8 | 12.8, 10.8, 12.5 | 9.3, 11.2, 9.9 |
+
+That is 0.69 of the CPU, where the goal was 0.6, and 700 MB for 600. Of the 99 s, writing pages takes about 30, reading them 6, system calls 9, numbering and finding keys 7, picking partners 5, answering 4,
+a wave's other passes over its keys 5, packing 3 and collecting garbage 3. What to try next:
+
+- `index.guess` waits 16 ns a key for memory. A wave's table is also resized, since the plan's estimate of its keys is low: the wave before could say.
+- `Keys.Marshal` and the match flags load at random with no prefetch, 1.2 s together.
+- A listed column takes two gathers for each output row, 2 s. One array of all small indexes would take one.
+- With the burst, waves of 64 MiB make every buffer larger. A maker also keeps its 25 MB of pieces after their owners have saved them.
+- Bytes: a record's length travels although its tags imply it, 2 MB a worker, and sorted keys would need 47 bits for 54, 2.5 MB.
+
 ## Other shapes
 
 CPU over DuckDB's, with 4 workers on 4 busy cores and Snappy. The first column is before this work and that on [pages](cheap-pages.md), and the second after both.

@@ -108,14 +108,24 @@ func BenchmarkRecords(b *testing.B) {
 	}
 	for name, codes := range map[string][]columnar.Code{"plain": nil, "learnt": learnt} {
 		store, got := columnar.NewRowStore(layoutOf(b, s, codes)), columnar.NewBatch(s)
-		ct.PerRow(b, name+"/pack", func() int {
+		pack := func() int {
 			store.Reset()
 			for _, batch := range batches {
 				ct.Check(b, store.Append(batch))
 			}
 			return store.Size()
-		})
+		}
+		pack()
+		ct.PerRow(b, name+"/pack", pack)
 		rows := ct.RandomRows(ct.BenchRows, store.Rows(), rand.Int32N)
+		packed := store.NewBatch()
+		ct.PerRow(b, name+"/answer", func() int {
+			for some := range slices.Chunk(rows, batchRows) {
+				packed.Reset()
+				store.GatherPacked(packed.Columns, some)
+			}
+			return 0
+		})
 		ct.PerRow(b, name+"/gather", func() int {
 			for some := range slices.Chunk(rows, batchRows) {
 				got.Reset()
