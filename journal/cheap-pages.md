@@ -2,7 +2,7 @@
 
 ## The problem
 
-With [its own Zstandard frames](zstd-from-known-matches.md) a worker of the main job wrote a fifth less, for as much CPU as before. Half of that CPU went to reading the probe table, gathering its rows and writing pages.
+With [its own Zstandard frames](zstd-from-known-matches.md) a worker of the main job wrote a fifth less, for as much CPU as before. About two fifths of that CPU went to reading the probe table, gathering its rows and writing pages.
 
 **Method.** 24M variants and 3.6M samples from `gen --share 1800000`, by lookup on 4 workers with local files and `--codec zstd`, on 4 cores of an AMD EPYC whose other cores were busy.
 A harness on one thread also reads a million of those variants, gathers the rows that have a partner, and writes them with their partners as dictionary vectors. Its nanoseconds are for each variant.
@@ -52,6 +52,8 @@ User CPU-seconds of one run each by lookup, and MB of a worker's output. "After"
 | Structs and lists, 3M rows | 4.0 | 3.5 | 4.4 | 3.7 | 53.0, 53.2 |
 | 105 columns, 1M rows | 5.7 | 4.8 | 9.2 | 7.7 | 59.8, 60.3 |
 | TPC-H's `lineitem` and `orders` at scale 2 | 14.6 | 10.7 | 17.4 | 15.2 | 103.2, 103.5 |
+
+On [the slice](packed-rows.md#the-slice) the workers now take 0.69 of the CPU of 0.1.0, where four workers on a local S3 server took 0.47. Writing pages is still 30 of its 99 s, and why that is three times the harness's figure is not known.
 
 ## Not built, and what did not help
 

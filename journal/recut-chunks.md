@@ -25,7 +25,7 @@ The planner finds row groups that at least two ranks would share. Only if recutt
 
 ## What each step gains
 
-One run each, with every answer equal to DuckDB's. The job on small row groups took 12.3 s.
+One run each, with every answer equal to DuckDB's. The job on small row groups took 12.3 s, and 13.7 on a busier machine beside the run of 29.4. The first line is from an earlier day.
 
 | | Recutting, s | Job, s | MB read by workers |
 |---|--:|--:|--:|
