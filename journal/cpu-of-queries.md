@@ -124,3 +124,6 @@ These are CPU-seconds of single runs on a busy machine, with TPC-H at scale 3 an
 | A join whose condition makes it hold its probe rows is sifted first | TPC-H's query 21 takes 2.0, for 8.3. DuckDB takes 2.1 |
 | An overlap that is spelled with `OR` goes by the index, with the bounds that all its branches imply | A tenth of DuckDB's CPU. It tested every pair |
 | Lost: computing a grouped `WITH` table once for all its uses (`d0904575`) | TPC-H's 15 took 1.0 for 1.6, and TPC-DS's 23 took 2.9 for 4.5. But its 31 took 5.1 for 1.0, and 39 took 3.2 for 1.3: the uses' filters no longer reach the scans. It needs a comparison of costs |
+
+TPC-H's geometric mean is then 1.98 times DuckDB 2.0's CPU, at a load of 80, and 11 queries are over 2. It was 1.84 earlier that day. So the goal of 1.2 is not met.
+The worst, 3.8 to 4.0, are those that DuckDB answers in under 0.4 s, which is what our lab takes to start.
