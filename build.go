@@ -21,8 +21,8 @@ import (
 //go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/*/*/*/[a-z]*.go internal/*/*/*/*/[a-z]*.go
 //go:embed store/*/[a-z]*.go store/*/*/[a-z]*.go
 //go:embed python/[a-z]*.go python/src/lockstep/[_a-z]*.py python/src/lockstep/*/[_a-z]*.py internal/*/*/[_a-z]*.py internal/report/htmlreport/*.html
-//go:embed internal/data/columnar/[a-z]*.s internal/engine/index/[a-z]*.s
-//go:embed internal/data/columnar/mem/[a-z]*.s internal/data/parquet/internal/zpage/[a-z]*.s internal/data/julian/zones.txt internal/lab/launcher/guard.sh
+//go:embed internal/*/*/[a-z]*.s internal/*/*/*/[a-z]*.s internal/*/*/*/*/[a-z]*.s
+//go:embed internal/data/julian/zones.txt internal/lab/launcher/guard.sh
 var source embed.FS
 
 var library = sync.OnceValue(func() string {

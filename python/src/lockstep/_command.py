@@ -140,7 +140,7 @@ def run(arguments: Sequence[str], show_progress: bool, given: str | None = None)
 def temporary_location(arguments: Sequence[str], refusal: type[Exception]) -> Iterator[str]:
     """Gives the URL of an output location. The command removes it afterwards, even if this process is killed."""
     lifeline, held = _lifeline()
-    with open(held, "wb", buffering=0) as holding, tempfile.TemporaryFile() as stderr:
+    with open(held, "wb"), tempfile.TemporaryFile() as stderr:
         with open(lifeline, "rb"):
             process = subprocess.Popen(
                 ["lockstep", "hold-place", *arguments],
@@ -159,8 +159,7 @@ def temporary_location(arguments: Sequence[str], refusal: type[Exception]) -> It
             if url:
                 yield url
         finally:
-            holding.close()
-            process.terminate()  # A child that was forked meanwhile would keep the lifeline open.
+            process.terminate()  # The lifeline stays open: its end would be a second signal, which cuts the removal short.
             process.wait()
         stderr.seek(0)
         said = stderr.read().decode(errors="replace")
