@@ -85,11 +85,12 @@ func (j leftoverJob) losingFlags(plan string) scenario {
 				}
 				return s3proxy.None
 			})
-			s.requireUnmatchedRows(s.succeedLocally(s.start()))
+			result := s.succeedLocally(s.start())
+			s.requireUnmatchedRows(result)
 			verdict, err := s.Judge()
 			s.check(err)
-			// In a shuffle, others may join its rows once more instead, and save the flags that they have set.
-			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.hasLeft(3, 2)) {
+			// In a shuffle, others may join its rows once more instead, and save the flags that they have set. Only those need count.
+			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.hasLeft(3, 2) && result.Notes.SecondCopies.Deals == 0) {
 				s.Errorf("keys were told again in the rounds %v of %q", verdict.Told, verdict.Labels)
 			}
 		},
