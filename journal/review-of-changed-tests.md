@@ -107,3 +107,16 @@ A third reading, also model-labelled, compared the tests of barring, takeovers, 
 | Removed tests of variables, plugins, zones, stale lists, misread own files and even writing | Judged by name. Their mechanisms are gone |
 | Libraries that change under a job | They fail a resumed job where they refused a finished one's command. A run id reports a finished job |
 | `TestFaults` gives timed scenarios two cores a worker again | Not judged: this reader made that change |
+
+The same reader compared the system tests before and after seals, dealing and the route through the store, none of which it wrote. Of the packages' own tests it saw only which were removed.
+
+| Test | Verdict |
+|---|---|
+| Fault runs that were triggered by `accepted`, and are by `sealed` | As strict. A rank is accepted only at the round's end |
+| The stories of leftover rounds | They still demand that rows change rank, and forbid a further round where no flags are needed and under three workers die |
+| The doctored records of `test/promises` | Stricter: overlaps, hints, foreign rows and unsealed prefixes are new |
+| `*-loses-match-flags-by-shuffle` | Weaker, and rightly: second servers that join the rows again have the flags, so no retelling is due. The lookup's twin still demands one |
+| A cut-off corner, and lost objects of the exchange | Stricter: nobody may be replaced, and no round redone |
+| `TestAJobKeepsToItsRequestsAndBytes` | **Weaker.** A worker has two more requests for its seals, and each deal adds to the budget, so needless deals would pass |
+| `*-finished-ranks-replay`, which became `*-sealed-ranks-die` | **No fault run reaches the engine's replay** |
+| Tests of leaving, resting, copied chunks and the engine's own way through the store, removed | Judged by name. Their mechanisms are gone |
