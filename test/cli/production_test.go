@@ -39,8 +39,21 @@ func deploy(t *testing.T, env ...string) *deployment {
 	d.start("lab-host", "--no-namespaces", "--listen", host, "--events", t.TempDir()+"/workers")
 	d.start("relay", "--listen", relay)
 	d.start("rendezvous", "--listen", rendezvous, "--relays", relay)
+	for _, address := range []string{host, relay, rendezvous} {
+		d.awaitListener(address)
+	}
 	d.flags = []string{"--workers", "3", "--hosts", host, "--rendezvous", down + "," + rendezvous, "--standbys", d.standby}
 	return d
+}
+
+func (d *deployment) awaitListener(address string) {
+	for ; d.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if conn, err := new(net.Dialer).DialContext(d.ctx, "tcp", address); err == nil {
+			conn.Close()
+			return
+		}
+	}
+	d.t.Fatalf("nothing listens at %s", address)
 }
 
 func (d *deployment) start(args ...string) *exec.Cmd {
