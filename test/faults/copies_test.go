@@ -2,7 +2,10 @@ package faults
 
 import (
 	"fmt"
+	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lockstep/test/promises"
@@ -89,11 +92,20 @@ func (j leftoverJob) losingFlags(plan string) scenario {
 			verdict, err := s.Judge()
 			s.check(err)
 			// In a shuffle, others may join its rows once more instead, and save the flags that they have set.
-			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.hasLeft(3, 2)) {
+			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.flagsWereSavedTwice(3, 2)) {
 				s.Errorf("keys were told again in the rounds %v of %q", verdict.Told, verdict.Labels)
 			}
 		},
 	}).with(noSpareQuota...).with("--plan", plan, "--rounds", "3", "--link-rate", "20mbit")
+}
+
+// flagsWereSavedTwice reports whether a worker of any rank but one has saved two objects of state in a round: its own flags, and those of a share that it was dealt.
+func (s *harness) flagsWereSavedTwice(round, except int) bool {
+	state := regexp.MustCompile(fmt.Sprintf(`/state/(\d+)/%d\.\d+-\w+-\w+-2-`, round))
+	return slices.ContainsFunc(s.Proxy.Records(), func(r s3proxy.Record) bool {
+		m := state.FindStringSubmatch(r.Key)
+		return r.Op == "put" && r.Status == http.StatusOK && m != nil && m[1] != strconv.Itoa(except)
+	})
 }
 
 func deathEverySecond(death, how string) scenario {

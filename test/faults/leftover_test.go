@@ -82,10 +82,10 @@ func (j leftoverJob) stories() map[string]scenario {
 	}
 	// A share has one seal. So the first comes before anything is dealt, and the eighth is of a dealt morsel.
 	afterSeal := func(nth int, what string) string { return onNth("sealed", round, nth, what) }
-	// Rank 5's first worker cannot finish in these, so it is sure to be late, or to die with its work undone.
+	// No worker of rank 5 can finish in these, so its rows change rank however soon a successor comes.
 	stalled := func(faults ...string) scenario {
 		return scenario{faults: faults, script: func(s *harness) {
-			defer s.holdUploadsOfRank5(fmt.Sprintf("%04d-0-", round))()
+			defer j.holdUploadsOfRank5(s)()
 			s.succeed(s.start())
 		}}
 	}
@@ -96,7 +96,7 @@ func (j leftoverJob) stories() map[string]scenario {
 	late := stalled()
 	late.calm = true
 	stories := map[string]scenario{
-		"a-worker-vanishes-early":      {faults: []string{of5("shuffled", vanishSelf)}},
+		"a-worker-vanishes-early":      stalled(of5("shuffled", vanishSelf)),
 		"a-worker-is-killed-late":      stalled(killedLate),
 		"all-workers-killed-late":      stalled(killedLate, othersVanish),
 		"a-worker-is-late":             late,
@@ -106,9 +106,9 @@ func (j leftoverJob) stories() map[string]scenario {
 		"a-replaced-worker-wakes":      stalled(afterSeal(1, `"do": "freeze", "ranks": [5], "for": "4s"`)),
 		"deaths-as-it-is-dealt":        stalled(killedLate, afterSeal(workers-1, `"at": "200ms", "do": "kill", "ranks": [1]`), afterSeal(workers, killSelf), afterSeal(workers+1, vanishSelf), on("finished", round, killSelf)),
 		"takeovers-as-it-is-dealt":     stalled(killedLate, afterSeal(workers, killCoordinator), on("accepted", round, killSelf)),
-		"owners-die-as-it-is-replaced": {faults: []string{of5("shuffled", vanishSelf), on("fencing", round, `"at": "300ms", "every": "700ms", "times": 5, "do": "kill"`)}},
+		"owners-die-as-it-is-replaced": stalled(of5("shuffled", vanishSelf), on("fencing", round, `"at": "300ms", "every": "700ms", "times": 5, "do": "kill"`)),
 		"resumed-as-it-is-dealt": {script: func(s *harness) {
-			defer s.holdUploadsOfRank5While(fmt.Sprintf("%04d-0-", round), func() bool { return true })()
+			defer j.holdUploadsOfRank5(s)()
 			r, wait := s.startHeld(hold{event: "sealed", round: round})
 			wait()
 			s.kill(r)
@@ -136,7 +136,7 @@ func (j leftoverJob) stories() map[string]scenario {
 // allKilledAndOneStaysLate lets no worker of rank 5 finish the round, so rows change rank however the deaths are noticed.
 func (j leftoverJob) allKilledAndOneStaysLate() scenario {
 	return scenario{faults: []string{on("sealed", j.round(), `"do": "kill", "share": 1`)}, script: func(s *harness) {
-		defer s.holdUploadsOfRank5While(fmt.Sprintf("%04d-0-", j.round()), func() bool { return true })()
+		defer j.holdUploadsOfRank5(s)()
 		s.succeed(s.start())
 	}}
 }
@@ -154,8 +154,7 @@ func (j leftoverJob) forgottenLeaving() scenario {
 		released := make(chan struct{})
 		defer close(released)
 		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-			itsRows := r.Op == "part" && strings.Contains(withoutPosition(r.Key), fmt.Sprintf("part-00005-%04d-0-", round))
-			if itsRows || r.Op == "put" && strings.Contains(r.Key, fmt.Sprintf("/state/5/%d.", round)) && s.count(func(e promises.Event) bool { return e.Kind == "took_over" }) < 2 {
+			if j.isOutputOfRank5(r) || r.Op == "put" && strings.Contains(r.Key, fmt.Sprintf("/state/5/%d.", round)) && s.count(func(e promises.Event) bool { return e.Kind == "took_over" }) < 2 {
 				<-released
 			}
 			return s3proxy.None
@@ -251,22 +250,25 @@ func (s *harness) requireOrder() {
 	}
 }
 
-// holdUploadsOfRank5 stalls its output until its worker has been evicted.
-// Round is as in the names of files.
-func (s *harness) holdUploadsOfRank5(round string) (release func()) {
-	evicted := func(e promises.Event) bool { return e.Kind == "evicted" && e.Rank == 5 }
-	return s.holdUploadsOfRank5While(round, func() bool { return s.count(evicted) == 0 })
-}
-
-func (s *harness) holdUploadsOfRank5While(round string, holds func() bool) (release func()) {
+func (j leftoverJob) holdUploadsOfRank5(s *harness) (release func()) {
 	released := make(chan struct{})
 	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == "part" && strings.Contains(withoutPosition(r.Key), "part-00005-"+round) && holds() {
+		if j.isOutputOfRank5(r) {
 			<-released
 		}
 		return s3proxy.None
 	})
 	return func() { close(released) }
+}
+
+// isOutputOfRank5 reports whether a request uploads rows for any of its workers in the round that joins.
+// In a partitioned output only its first file counts, so that the others become durable.
+func (j leftoverJob) isOutputOfRank5(r s3proxy.Record) bool {
+	name := fmt.Sprintf("part-00005-%04d-", j.round())
+	if j.around {
+		name += "0-"
+	}
+	return r.Op == "part" && strings.Contains(withoutPosition(r.Key), name)
 }
 
 // withoutPosition takes the first row out of the name of a lookup's file. It also writes the
