@@ -283,8 +283,8 @@ func (p *step) inWaves(w work) work {
 	table, share := &p.tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Sides[skew.Probe].Rows, 1))
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
 	if w.phase == probing { // What a worker has not sealed when its life ends is lost.
-		const wavesInALife = 8
-		w.waves = max(w.waves, int(min(wavesInALife*p.Pace.Slowdown*p.workSeconds(w)/p.aim(w.phase), w.rows[skew.Probe], mostWaves)))
+		const wavesInALife = 4
+		w.waves = max(w.waves, int(min(math.Round(wavesInALife*p.Pace.Slowdown*p.workSeconds(w)/p.aim(w.phase)), groups)))
 	}
 	if p.wantsSmallWaves() {
 		w.waves = max(w.waves, int(min(math.Round(min(w.rows[skew.Probe]*p.tables[skew.Probe].Stored, p.roundInput(w))/p.waveBytes(w)), groups)))
@@ -336,9 +336,6 @@ func (p *step) rounds(w work) int {
 	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
 	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
 	lives := p.Pace.Slowdown * (1 + p.Pace.ForWaves) / p.aim(w.phase)
-	if w.endsByTheClock() && p.Pace.Overruns == 0 { // It gets more than its workers are likely to do.
-		lives /= 2
-	}
 	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
 	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.job.MinRounds == 0 || p.tables[skew.Probe].Spooled || !w.phase.reads(skew.Probe) {

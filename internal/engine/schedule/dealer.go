@@ -37,6 +37,8 @@ type Terms struct {
 	Pieces func(s split.Span) []plan.Piece
 	// IsRigid, if not nil, reports whether only a worker that has read the rows before a span can read it quickly.
 	IsRigid func(s split.Span) bool
+	// FirstID is where the names of its deals begin. It must be far from that of any earlier dealer of the round, since a worker takes each name once.
+	FirstID uint64
 	// Life is a worker's, and MaxRows the most that the round may write. Either may be zero.
 	Life    time.Duration
 	MaxRows int64
@@ -100,10 +102,10 @@ func NewDealer(p *Progress, t Terms) *Dealer {
 // dealCost returns the seconds that dealt rows take however few they are.
 func (d *Dealer) dealCost() float64 { return (dealLatency + d.latency).Seconds() }
 
-// newID names a deal. No earlier dealer of the round is likely to have used the name.
+// newID names a deal.
 func (d *Dealer) newID() uint64 {
-	d.lastID = max(d.lastID+1, uint64(d.now))
-	return d.lastID
+	d.lastID++
+	return d.FirstID + d.lastID
 }
 
 // meet returns a rank's record, once that is of some worker.
@@ -217,7 +219,7 @@ func (d *Dealer) leastLife() time.Duration {
 	least := never
 	for _, w := range d.workers {
 		if w.isLive() && w.Left > 0 && d.Life > 0 {
-			least = min(least, w.Left-min(d.Life/10, longWait))
+			least = min(least, w.Left-min(d.Life/20+leastGain, d.Life/5, longWait))
 		}
 	}
 	return least
@@ -225,7 +227,7 @@ func (d *Dealer) leastLife() time.Duration {
 
 // isTimeUp is false until some rows count. A round that outlasts its workers without that is planned smaller.
 func (d *Dealer) isTimeUp() bool {
-	return d.rows.counted > 0 && (d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/4))
+	return d.rows.counted > 0 && (d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/8))
 }
 
 // isOver reports whether the round has nothing left that is worth waiting for.
