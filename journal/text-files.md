@@ -96,3 +96,19 @@ Only the specification's own keys and `DS`, which 29 of those files use undeclar
 Of 74 variants of one CSV, three kinds needed work. Lines of spaces are now skipped, and a header of two rows asks for `skip`. The third has no right answer:
 `,,,` is a spreadsheet's empty row, and also how DuckDB writes a row of NULLs. It is taken for data if every column has a NULL in some other sampled row, and otherwise the job asks.
 A row of totals or of units is read as data, as DuckDB does. So is `1.250` with a point for thousands.
+
+## Against the goals
+
+[The figures](../docs/benchmarks.md#text) meet the goal for CSV, 1.5 times DuckDB's CPU, and that for a VCF's genotypes, which is bcftools'. Two goals are missed.
+
+- **A VCF's sites take 1.6 to 2.7 times bcftools' CPU.** In a plain file the gap is about what any job takes to start, 0.3 s. In bgzip it is inflating: the library takes two and a half times as long as libdeflate.
+- **Eight workers are 7.0 times as fast as one, not 8.** An eighth of the one's time is 4.5 s. The rest is starting, planning, and for a CSV about 1 MB that each worker reads beyond its range.
+  At first a file with no ETag was checked by reading 64 KiB of it again after every 256 KiB, which made the download a quarter larger.
+
+Still to do:
+
+- Text is parsed twice in a lookup, once for the keys, though it is downloaded once.
+- Morsels do not report their rows, so the summary estimates them, and a join's outcomes are not added up against them.
+- A tabix index is not used, so a filter on a region reads the whole file.
+- Each sample's name is spelled out in every record. A repeated leaf cannot be a dictionary vector, and encoding those names is a quarter of the time to write genotypes.
+- A late value that does not fit fails the job. The step could begin again with a wider type, but the query would have to be bound again.
