@@ -147,7 +147,7 @@ type Machine struct {
 	replanning string
 	// crashed says that the program has yet to be told of a crash.
 	crashed bool
-	// turnedToStore says that most workers have, although the job did not ask for it.
+	// turnedToStore says that many workers have, although the job did not ask for it.
 	turnedToStore bool
 	// ranOnce is the attempt that all ranks finished last, if each of its steps certainly ran only once.
 	ranOnce *wire.Attempt

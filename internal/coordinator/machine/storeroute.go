@@ -22,11 +22,13 @@ func (m *Machine) passOn(from wire.Rank, pointers []route.Pointer) {
 const (
 	// From slowLatency on, a plan for links makes too many calls one after another.
 	slowLatency = time.Second
+	// If over one rank in manyOneIn has it, all are held up, since those ranks serve and forward for the rest.
+	manyOneIn = 8
 	// A round is given up for a better plan until it has run for startTime, and for as long as worthTrips calls take.
 	startTime, worthTrips = 4 * time.Second, 3
 )
 
-// Exchange returns the one that plans should go by: the job's, unless most workers have turned to the store by themselves.
+// Exchange returns the one that plans should go by: the job's, unless many workers have turned to the store by themselves.
 func (m *Machine) Exchange() control.ExchangeMode {
 	if m.turnedToStore {
 		return control.ViaStore
@@ -34,7 +36,7 @@ func (m *Machine) Exchange() control.ExchangeMode {
 	return m.config.Exchange
 }
 
-// replanForStore notes when most workers have turned to the store. That then holds for as long as the command runs.
+// replanForStore notes when many workers have turned to the store. That then holds for as long as the command runs.
 func (m *Machine) replanForStore() {
 	if m.phase != running || m.Exchange() == control.ViaStore {
 		return
@@ -45,7 +47,7 @@ func (m *Machine) replanForStore() {
 			slow, latency = slow+1, l
 		}
 	}
-	m.turnedToStore = slow > len(m.ranks)/2
+	m.turnedToStore = slow > len(m.ranks)/manyOneIn
 	if m.turnedToStore && m.whyPlanIsUnfit() == joblog.OtherExchange && m.now-m.opened < startTime+worthTrips*latency {
 		m.replan(m.log.Plan, joblog.OtherExchange)
 	}

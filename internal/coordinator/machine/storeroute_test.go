@@ -24,15 +24,15 @@ func TestAPointerReachesOnlyTheHolderThatItNames(t *testing.T) {
 	}
 }
 
-func TestARoundIsPlannedAgainIfMostWorkersTurnToASlowStoreEarlyInIt(t *testing.T) {
-	all := []Conn{1, 2, 3}
+func TestARoundIsPlannedAgainIfManyWorkersTurnToASlowStoreEarlyInIt(t *testing.T) {
+	all := []Conn{1, 2, 3, 4, 5, 6, 7, 8}
 	for name, c := range map[string]struct {
 		planned          control.ExchangeMode
 		after, latency   time.Duration
 		turning          int
 		turned, replaced bool
 	}{
-		"most, at once":           {planned: control.Direct, latency: time.Second, turning: 2, turned: true, replaced: true},
+		"many, at once":           {planned: control.Direct, latency: time.Second, turning: 2, turned: true, replaced: true},
 		"late in the round":       {planned: control.Direct, after: 10 * time.Second, latency: time.Second, turning: 2, turned: true},
 		"a plan that suits both":  {latency: time.Second, turning: 2, turned: true},
 		"a few":                   {planned: control.Direct, latency: time.Second, turning: 1},
