@@ -88,6 +88,13 @@ Our clean run of 1,000 did not end in the time that we gave it. An earlier one t
 At first a row or column went to the relays whenever its cones would be over twice as slow and the relays would beat the store. With half of the gateways symmetric, that moved lines from cones that were 3 times as slow as direct links
 to relays that were 9 times as slow. The model took 34 s, though short of CPU. Now the threshold rises until the relays are no slower than the busiest cones that are left. It then took 20 s, still short of CPU.
 
+With 15% cones the model took 48 s. Under half of the ranks sent through the store, so the job kept its small waves, and yet every wave waited for those ranks.
+Planning again from an eighth of the ranks on, and rating the store a third cheaper against the relays, gave 37 s together. That is 2.9 times a clean run, and worse than having no cone at all. We have not found why.
+
+### The doctor
+
+On a busy machine `lockstep doctor` found its relay slow, and reported the store's bytes in place of the routes that it is there to measure. It now runs with `ExchangeLinks`, which has no last rung.
+
 ## Not done
 
 - **Small calls by the relay.** A request may overtake safely, so tiny ones could take the relay while replies take the store. That would halve a fill's round trip.

@@ -34,7 +34,7 @@ can hold an output. If it cannot, doctor says why.`,
 			args := benchmark.Defaults()
 			// The silence gives slow punches time, so that the data shows the lasting routes.
 			args.Tests, args.Silence, args.AllToAll = []string{"silence", "barrier", "all-to-all", "link"}, 3*args.Silence, 8<<20
-			job.Exchange = lockstep.ExchangeDirect // whatever the settings for jobs say
+			job.Exchange = lockstep.ExchangeLinks // whatever the settings for jobs say
 			r, results, err := job.measure(cmd.Context(), args)
 			if err == nil {
 				err = checkParts(cmd.Context(), job.scratch)

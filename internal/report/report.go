@@ -165,7 +165,7 @@ type Rank struct {
 type Sandbox struct {
 	NAT           string `json:"nat"`
 	PublicAddress string `json:"public_address,omitempty"`
-	// WhyStore is why it first chose to send rows through the store, if it has.
+	// WhyStore is why it last chose to send rows through the store, if it has.
 	WhyStore string `json:"why_through_store,omitempty"`
 	// FunctionMemory is the bytes that the platform says that it has, or zero.
 	FunctionMemory int64 `json:"function_memory_bytes,omitempty"`

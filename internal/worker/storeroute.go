@@ -27,8 +27,11 @@ func (w *worker) newStoreRoute(memory int64) *storeroute.Route {
 	})
 }
 
-// lastRung returns what the mesh falls back on.
+// lastRung returns what the mesh falls back on, or nil.
 func (w *worker) lastRung() *mesh.Store {
+	if w.settings.Exchange == control.OnlyLinks {
+		return nil
+	}
 	s := &mesh.Store{Send: w.stored.Send, RoundTrip: storeroute.RoundTrip(w.settings.Ranks), Using: w.exchange.SetFar}
 	if w.settings.Exchange == control.ViaStore {
 		s.Using = func([]bool) {}

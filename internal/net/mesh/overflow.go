@@ -182,7 +182,9 @@ func (o *overflow) takes(p *peer, f *routedFrame) bool {
 	switch {
 	case !f.Kind.HasData():
 	case taken:
-		o.why.CompareAndSwap(nil, &why)
+		if last := o.why.Load(); last == nil || *last != why { // A partition first looks like a slow forwarder.
+			o.why.Store(new(why))
+		}
 	case f.source == nil || f.source.peer.axis != p.axis: // Otherwise the rank before this one times the route.
 		o.legs[p.index].used = true
 		o.timer.setBy(o.now + timingGap)

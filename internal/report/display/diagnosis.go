@@ -156,7 +156,7 @@ func (d Diagnosis) advice() (lines []string) {
 	u := d.betweenAllPairs()
 	total := float64(u.BytesExchanged())
 	switch {
-	case float64(u.BytesRelayed+u.BytesStored) > mostRelayed*total:
+	case float64(u.BytesRelayed) > mostRelayed*total:
 		lines = append(lines, "Use --exchange store. Otherwise a job tries the relays first, whose link all workers share, and turns to the store if that is too slow")
 	case !control.Topology(d.Topology).HasGrid() && float64(u.BytesForwarded) > mostForwarded*total:
 		lines = append(lines, "Try --exchange store too, since most rows would go through another worker")
