@@ -70,6 +70,7 @@ The model is three runs in turns on an idle machine, without and with this chang
 | 30M of 31M rows come from one morsel | 4.6 | 1.3, 1.6, 1.4 |
 | Twelve of 16 links have a tenth of the others' rate | 4.0 | 2.2 |
 | A job of 2, 5 and 10 lifetimes | 1.1, 1.4, 2.0 | 1.04, 1.36, 1.67 |
+| A shuffle of wide rows with lives of 60 s and a flaky store | 3.7 | 3.3 |
 
 Seals, dealing and the dropped count landed together, and were not timed apart. A seal costs a write: a worker with four waves made 11 requests for 9.
 `run`, `schedule` and the two files for the store grew from 3,787 lines to about 4,550, although the judging of lateness went. The dealer alone has about 950.
