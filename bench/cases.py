@@ -148,7 +148,7 @@ ALL = {
         "baseline": join(MAIN, 32, baseline=True, model=NONE),
         "lockstep": join(MAIN, 32, model=NONE),
     }),
-    "left": Case("nightly's left join, in which chunks pass through whole, against DuckDB", {
+    "left": Case("nightly's left join against DuckDB", {
         "lockstep": join(WORKLOADS["nightly"], 32, "--codec", "snappy", model=NONE, shape=("--how", "left")),
         "duckdb-tuned": rival("duckdb_join.py", WORKLOADS["nightly"], "left", *DUCKDB_TUNED, shape=("--how", "left")),
     }),
