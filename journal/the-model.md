@@ -96,9 +96,43 @@ Three runs on an idle machine. A worker wrote 369 MB, or 316 with `--any-order`.
 
 ## b812d21a against 0.1.0
 
-[The manual](../docs/benchmarks.md#the-model) has the runs. The model's `flat`, `faults` and `2GiB` each take 0.81 of the time in the median, and `burst` 0.99.
+Three runs in turns on an idle machine, first of the model and then of the slice.
+
+| Side | Has | Seconds | 0.1.0 | Output of a worker, MB |
+|---|---|---|---|--:|
+| `flat` | Links of 625 Mbit/s | 12.1, 11.7, 12.8 | 14.9, 14.5, 15.0 | 323 |
+| `burst` | Lambda's burst of 300 MiB too | 10.6, 10.4, 8.3 | 9.3, 10.5, 10.6 | 322 |
+| `faults` | A silent death, and a link that falls to a tenth, both half way | 14.1, 14.3, 13.8 | 17.6, 17.1, 17.4 | 323 |
+| `2GiB` | Workers with that memory's CPU | 15.0, 14.7, 14.3 | 18.5, 18.1, 17.3 | 323 |
+
+| Side | Seconds | 0.1.0 | Output of a worker, MB | CPU of all, s |
+|---|---|---|--:|--:|
+| `flat` | 12.9, 11.6, 10.8 | 17.8, 11.9, 12.4 | 305 | 152 |
+| `burst`: with Lambda's burst of 300 MiB | 12.0, 12.1, 10.8 | 12.8, 11.7, 9.4 | 368 | 138 |
+| `2GiB`: with that memory and its CPU | 13.7, 13.9, 12.0 | 12.9, 12.8, 12.9 | 305 | 152 |
+
+The model's `flat`, `faults` and `2GiB` each take 0.81 of the time in the median, and `burst` 0.99.
 
 - **Shortcuts are most of the gain.** At b7fa478f, `flat` took 14.9 and 15.2 s on the grid, and 13.0 and 13.4 s with them. A worker forwards about 12 MB in place of 100.
 - **`burst` waits for the store's stalls.** Its runs had three, two and one rounds, and took 10.6, 10.4 and 8.3 s. A stalled upload should cost its piece, and not a round.
 - **The slice is short of CPU,** so smaller output buys it nothing. On `2GiB`, Zstandard raised the CPU time from 130 to 152 s, and the median time by 6%. With the burst, `--codec auto` still takes Snappy there.
 - **`model:1000` could not judge shortcuts.** It took 23.2 s on the grid and 22.6 s with them, in one run each of b7fa478f. Both were short of CPU.
+
+## 6525b85a against 0.1.0
+
+[The manual](../docs/benchmarks.md#the-model) has the runs. In each turn 0.1.0 ran first, and 48 GB of the fresh machine's memory had been touched before the first.
+
+| Figure | Goal | Median | |
+|---|--:|--:|---|
+| The model's `flat`, over 0.1.0 | 0.78 | 0.77 | Met |
+| The model's `burst` | 0.65 | 0.95 | **Missed** |
+| Seconds that the model's faults add | 1.5 | 1.1, where 0.1.0 has 2.5 | Met |
+| The slice's `flat`, over 0.1.0 | 0.78 | 0.91 | **Missed** |
+| The slice's `burst` | 0.62 | 0.90 | **Missed** |
+| The slice on 2 GiB, over 8 GiB | 1.05 | 1.01 | Met |
+| A worker's output on the slice, MB | 305 | 305, but 367 with the burst | Met on the flat link |
+| The slice's CPU, over 0.1.0 | 0.6 | 0.72 | **Missed** |
+| The largest worker's peak memory, MB | 600 | 686, and 961 with the burst | **Missed** |
+
+- **Further rounds were not all that held `burst` back.** It now has one round in every run, and its median is still 9.5 s. The cores were not full.
+- **Requests rose on the flat link:** from 34 to 38 a worker on the model, and from 37 to 47 on the slice.
