@@ -27,6 +27,12 @@ The recorder shares no code with the project and is not in this repository, so t
 31 drawn joins and queries of millions of rows, most with faults or resumes, were exact too. So were 26 queries on gzip files that have more rows than bytes, and whose rows' numbers therefore repeat.
 The judge still catches each of the faults that are forged into good records.
 
+## Again, on the final code
+
+190 runs were on the commit "State the figure for wide rows and short lives", with 613 of 867 faults landing. **Every answer was exact, and every run ended.**
+Of them 91 had deals, 56 a takeover, 28 such a seal, 60 the store's route, 38 a submitter behind NAT, and 11 recut chunks under faults. They gave facts on 66 of the 169 promises.
+In one, a coordinator was ended just after publishing and left an empty upload, which is [a known issue](bugs/late-process-leaves-working-files.md).
+
 ## What was found
 
 All three were jobs that never end, and all are fixed.
@@ -56,5 +62,5 @@ The lesson is that "orders are only hints" is true of the answer and not of the 
 
 ## Not judged
 
-The store route's shares of S3's limits, the tunnel's timers and passes, the minute after which a round ends, VCF, BED and GFF, bad text, printed answers, old logs, and the API of seals in a program of one's own.
+That a partition costs no worker (only that it costs no row), the store route's shares of S3's limits, the tunnel's timers and passes, the minute after which a round ends, VCF, BED and GFF, bad text, printed answers, old logs, and the API of seals in a program of one's own.
 Of the older promises, those on security, tables' formats, commits to tables and deployment were not judged. The tunnel, packed rows and the window operator were run but not read.
