@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/spent"
 )
 
 // Status is how a job ended.
@@ -76,6 +77,9 @@ type Report struct {
 	Rounds    []Round    `json:"rounds"`
 	Incidents []Incident `json:"incidents"`
 	Notes     Notes      `json:"notes,omitempty"`
+	// These two are of the workers, under the last coordinator.
+	Requests []spent.Summary `json:"requests,omitempty"`
+	Timeline []Moment        `json:"timeline,omitempty"`
 }
 
 // Usage is what workers have used. A job's covers every run of it, and a rank's only
@@ -96,6 +100,8 @@ type Usage struct {
 	WorkerSeconds      float64 `json:"worker_seconds"`
 	CPUSeconds         float64 `json:"worker_cpu_seconds"`
 	PeakRSS            int64   `json:"peak_rss_bytes"`
+	// Spent divides the seconds of the workers that held a rank.
+	Spent spent.Times `json:"spent_seconds,omitzero"`
 	// These two, which Lambda charges for, are counted only for the whole job.
 	Invocations int     `json:"invocations,omitempty"`
 	GBSeconds   float64 `json:"worker_gb_seconds,omitempty"`
@@ -118,6 +124,9 @@ func (u *Usage) Add(v Usage) {
 	}
 	u.WorkerSeconds += v.WorkerSeconds
 	u.CPUSeconds += v.CPUSeconds
+	for a, seconds := range v.Spent {
+		u.Spent[a] += seconds
+	}
 	u.Invocations += v.Invocations
 	u.GBSeconds += v.GBSeconds
 	u.PeakRSS = max(u.PeakRSS, v.PeakRSS)
@@ -134,6 +143,9 @@ func (u *Usage) Beyond(v Usage) Usage {
 	}
 	w.WorkerSeconds -= min(u.WorkerSeconds, v.WorkerSeconds)
 	w.CPUSeconds -= min(u.CPUSeconds, v.CPUSeconds)
+	for a, seconds := range v.Spent {
+		w.Spent[a] -= min(u.Spent[a], seconds)
+	}
 	w.Invocations -= min(u.Invocations, v.Invocations)
 	w.GBSeconds -= min(u.GBSeconds, v.GBSeconds)
 	return w
@@ -158,6 +170,10 @@ type Rank struct {
 	Sandbox
 	ReceivedBytes int64 `json:"received_bytes"` // in saved rounds, from itself too
 	RowsOut       int64 `json:"rows_out"`
+	// These say when the rank first had a worker, an address, and all of its routes.
+	Admitted   float64 `json:"admitted,omitempty"`
+	Registered float64 `json:"registered,omitempty"`
+	Meshed     float64 `json:"meshed,omitempty"`
 	Usage
 }
 

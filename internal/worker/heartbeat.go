@@ -34,6 +34,7 @@ func (w *worker) heartbeat() {
 		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Store: w.meter.stores.Contact(), HasMount: w.hasMount.Load(), Waiting: status.Waiting,
 	}
 	heartbeat.Usage.BytesStored, heartbeat.Latency = w.stored.Delivered(), w.latency()
+	heartbeat.Lengths = w.meter.clock.TakeLengths()
 	if m := w.mesh.Load(); m != nil {
 		s, u := m.Stats(), &heartbeat.Usage
 		heartbeat.Registered, heartbeat.Sandbox, heartbeat.Routes = true, s.Sandbox, m.Routes()

@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/proc"
 	"lockstep/internal/report"
+	"lockstep/internal/spent"
 	"lockstep/store"
 )
 
@@ -19,11 +20,12 @@ type meter struct {
 	cpu      time.Duration
 	stores   *store.Client
 	requests store.Counts
+	clock    *spent.Clock
 	peak     atomic.Int64
 }
 
-func newMeter(stores *store.Client) meter {
-	return meter{began: time.Now(), cpu: cpuTime(), stores: stores, requests: stores.Requests()}
+func newMeter(stores *store.Client, clock *spent.Clock) meter {
+	return meter{began: time.Now(), cpu: cpuTime(), stores: stores, requests: stores.Requests(), clock: clock}
 }
 
 // notePeakMemory records the peak so far, child processes included. That costs more than
@@ -47,6 +49,7 @@ func (m *meter) usage() report.Usage {
 		StoreBytesWritten: now.BytesWritten - then.BytesWritten,
 		WorkerSeconds:     time.Since(m.began).Seconds(),
 		CPUSeconds:        (cpuTime() - m.cpu).Seconds(),
+		Spent:             m.clock.Times(),
 		PeakRSS:           m.peak.Load(),
 	}
 }

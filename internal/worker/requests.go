@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report/event"
+	"lockstep/internal/spent"
 	"lockstep/internal/watchdog"
 )
 
@@ -65,6 +66,7 @@ func (r *Round) failOutsideStep(err error) {
 
 // Call returns a rank's reply to a request.
 func (r *Round) Call(ctx context.Context, to wire.Rank, request []byte) ([]byte, error) {
+	defer spent.On(ctx, spent.Peers)()
 	if err := r.awaitMesh(ctx); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/proto/control"
 	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/spent"
 	"lockstep/store"
 )
 
@@ -61,7 +62,8 @@ func TestARoundLeavesItToItsWorkerToReportTheEndOfTheMesh(t *testing.T) {
 	close(ready)
 	w := r.w
 	w.mesh.Store(m)
-	w.storeOpen, w.registered, w.meter, w.settings.RequireDirect = ready, ready, newMeter(store.ClientOf(ctx)), true
+	_, clock := spent.Start(ctx)
+	w.storeOpen, w.registered, w.meter, w.settings.RequireDirect = ready, ready, newMeter(store.ClientOf(ctx), clock), true
 	client, conn, coordinator := dialFakeCoordinator(t)
 	go io.Copy(io.Discard, coordinator)
 	w.client, client.conn = client, conn

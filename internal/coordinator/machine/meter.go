@@ -8,32 +8,35 @@ import (
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
+	"lockstep/internal/spent"
 )
 
 // meter holds figures for the report that the log does not keep.
 type meter struct {
-	invocations        int
-	spareTime          time.Duration // of the spares and other workers that have ended without a rank
-	registered, meshed lastReached
+	invocations                  int
+	spareTime                    time.Duration // of the spares and other workers that have ended without a rank
+	admitted, registered, meshed lastReached
 	// waits is how much of spareTime each worker, known by its key, has spent waiting for the log.
 	waits map[string]time.Duration
 	// ended and living are the job's usage at the takeover. What an adopted worker has used is taken out of
 	// living, since its heartbeats count from its start. The rest is that of workers who have not come back.
 	ended, living report.Usage
+	lengths       spent.Lengths
+	timeline      report.Timeline
 }
 
-// lastReached is the time at which the last rank first reached some point.
+// lastReached has the time at which each rank first reached some point, and the last of them.
 type lastReached struct {
-	reached map[wire.Rank]bool
+	reached map[wire.Rank]time.Duration
 	at      time.Duration
 }
 
 func (s *lastReached) reach(r wire.Rank, now time.Duration) {
 	if s.reached == nil {
-		s.reached = map[wire.Rank]bool{}
+		s.reached = map[wire.Rank]time.Duration{}
 	}
-	if !s.reached[r] {
-		s.reached[r], s.at = true, now
+	if _, ok := s.reached[r]; !ok {
+		s.reached[r], s.at = now, now
 	}
 }
 
@@ -46,6 +49,8 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 	}
 	m.onContact(s, heartbeat)
 	s.heartbeat, s.heartbeatAttempt = *heartbeat, attempt
+	m.meter.lengths.Add(heartbeat.Lengths)
+	m.meter.timeline.Note(m.log.Wall(m.now), m.Usage)
 	s.hadRoutes = s.hadRoutes || heartbeat.Meshed || heartbeat.Registered && heartbeat.Routes.Missing == 0
 	if attempt == m.log.Attempt {
 		m.onMilestone(r, heartbeat.Milestone)
@@ -69,8 +74,8 @@ func (m *Machine) Progress() report.Progress {
 		Clock: m.now - m.pauses.since(m.log.Advanced),
 	}
 	// A round that is overdue has proved the estimate wrong.
-	if spent := m.now - m.opened; m.phase == running && spent < plan.Takes*3/2 {
-		p.SecondsLeft = max(plan.Left-min(spent, plan.Takes), 0).Seconds()
+	if open := m.now - m.opened; m.phase == running && open < plan.Takes*3/2 {
+		p.SecondsLeft = max(plan.Left-min(open, plan.Takes), 0).Seconds()
 	}
 	for r := range m.ranks {
 		if m.ranks[r].heartbeatAttempt == m.log.Attempt {
@@ -96,8 +101,19 @@ func (m *Machine) Report() *report.Report {
 	r.MeshSeconds = max(m.meter.meshed.at-m.meter.registered.at, 0).Seconds()
 	for i := range m.ranks {
 		r.Ranks[i].Sandbox, r.Ranks[i].Usage = m.ranks[i].sandbox, m.rankUsage(i)
+		r.Ranks[i].Admitted = m.whenReached(&m.meter.admitted, i)
+		r.Ranks[i].Registered, r.Ranks[i].Meshed = m.whenReached(&m.meter.registered, i), m.whenReached(&m.meter.meshed, i)
 	}
+	r.Requests, r.Timeline = m.meter.lengths.Summaries(), m.meter.timeline.Moments
 	return r
+}
+
+// whenReached returns the job's seconds by then, or zero if the rank has not reached it.
+func (m *Machine) whenReached(point *lastReached, rank int) float64 {
+	if at, ok := point.reached[wire.Rank(rank)]; ok {
+		return m.log.Wall(at).Seconds()
+	}
+	return 0
 }
 
 // Usage returns what the whole job has used, also under earlier coordinators.

@@ -234,6 +234,7 @@ func (m *Machine) admit(r wire.Rank, incarnation wire.Incarnation, worker holder
 		m.noteIncident(report.Replacement, r, "")
 	}
 	m.refundWaits(worker.key)
+	m.meter.admitted.reach(r, m.now)
 	m.assign(wire.Peer{Rank: r, Incarnation: incarnation}, worker, event.Admitted)
 }
 

@@ -132,12 +132,13 @@ const (
 	MarkKeysRead             // it has read the keys of its share
 	MarkAnswered             // it has the answers to its own
 	MarkMatched              // it has encoded its output
-	MarkWritten              // which is durable
+	MarkRested               // it is through with its own share, or has left the rest to others
+	MarkWritten              // its last output is durable
 	Marks
 )
 
 func (m Mark) String() string {
-	return [...]string{"built", "keys read", "answered", "matched", "written"}[m]
+	return [...]string{"built", "keys read", "answered", "matched", "own share", "written"}[m]
 }
 
 // An Overflow says that the buckets that a rank was given did not fit.

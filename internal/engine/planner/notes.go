@@ -135,22 +135,29 @@ func (p *step) choices() map[string]any {
 }
 
 // stageTime is a line of the report's note "stages", which is of the last round that did more
-// than catch up: the seconds into it by which the median rank and the last one ended a stage.
+// than catch up: the seconds into it by which half of the ranks, nine in ten and all had ended a stage.
 type stageTime struct {
 	Stage  string  `json:"stage"`
 	Median float64 `json:"median"`
+	Most   float64 `json:"nine_in_ten"`
 	Last   float64 `json:"last"`
+	// LastRanks has the slowest few, the last one first.
+	LastRanks []int `json:"last_ranks"`
 }
+
+const mostLastRanks = 10
 
 func stageTimes(results []plan.Result) (times []stageTime) {
 	for stage := range plan.Marks {
-		seconds := make([]float64, len(results))
+		n := len(results)
+		seconds, ranks := make([]float64, n), make([]int, n)
 		for rank, r := range results {
-			seconds[rank] = r.Marks[stage].Round(time.Millisecond).Seconds()
+			seconds[rank], ranks[rank] = r.Marks[stage].Round(time.Millisecond).Seconds(), rank
 		}
+		slices.SortFunc(ranks, func(a, b int) int { return cmp.Compare(seconds[b], seconds[a]) })
 		slices.Sort(seconds)
-		if last := seconds[len(seconds)-1]; last > 0 {
-			times = append(times, stageTime{stage.String(), seconds[len(seconds)/2], last})
+		if last := seconds[n-1]; last > 0 {
+			times = append(times, stageTime{stage.String(), seconds[n/2], seconds[(9*n-1)/10], last, ranks[:min(n/10+1, mostLastRanks)]})
 		}
 	}
 	return times

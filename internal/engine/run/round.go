@@ -145,7 +145,7 @@ func (s *rankRound) find(action plan.Action) int {
 func (s *rankRound) mark(m plan.Mark) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.result.Marks[m] = time.Since(s.began)
+	s.result.Marks[m] = s.round.Elapsed()
 }
 
 // about returns a rank's share, and what it has posted.

@@ -67,6 +67,7 @@ func (s *rankRound) work(ctx context.Context) error {
 		if ofShare.Wait() != nil || all.Err() != nil {
 			return nil
 		}
+		s.mark(plan.MarkRested)
 		if s.say(plan.Seal{Says: plan.Rested}); rows != nil {
 			return nil
 		}

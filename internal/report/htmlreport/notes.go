@@ -32,7 +32,7 @@ func notesOf(r *report.Report) []programNote {
 		n := programNote{Title: words(name)}
 		format := cell
 		if name == "stages" {
-			n.Text, format = "How long into the last round the median rank, and the last one, ended each stage.", secondsCell
+			n.Text, format = "How long into the last round half of the ranks, nine in ten and all had ended each stage.", secondsCell
 		}
 		if list, ok := r.Notes[name].([]any); !ok || !n.tabulate(list, format) {
 			n.Text = cell(r.Notes[name])

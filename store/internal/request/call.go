@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/spent"
 	"lockstep/internal/watchdog"
 	"lockstep/store/contract"
 )
@@ -133,6 +134,7 @@ func (c Call[T]) Run(ctx context.Context) (value T, err error) {
 	if ctx.Err() != nil {
 		return value, context.Cause(ctx)
 	}
+	defer spent.On(ctx, c.Kind.activity())()
 	r := &race[T]{Call: c, ended: make(chan *runningTry[T]), over: make(chan struct{}), pause: FirstPause}
 	defer close(r.over)
 	defer r.forgetFailures()

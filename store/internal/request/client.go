@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"lockstep/internal/spent"
 	"lockstep/internal/watchdog"
 	"lockstep/store/contract"
 )
@@ -134,6 +135,17 @@ func (c *Client) SetLimits(l contract.Limits) {
 // LeastFlushed returns the fewest bytes that are worth a request before their part is full.
 func LeastFlushed(partSize int64) int64 { return max(partSize/3, SmallestPart) }
 
+func (k *Kind) activity() spent.Activity {
+	switch c := k.client; k {
+	case c.Uploading, c.UploadingAlone:
+		return spent.Upload
+	case c.Reading:
+		return spent.Download
+	default:
+		return spent.Request
+	}
+}
+
 // WritingOf returns the kind of a request that sends body.
 func (c *Client) WritingOf(body [][]byte) *Kind {
 	if TotalSize(body) > ChunkSize {
@@ -173,6 +185,7 @@ func (c *Client) WithFile(ctx context.Context, counter *atomic.Int64, f func() e
 	}
 	defer connections.Give()
 	counter.Add(1)
+	defer spent.On(ctx, spent.Disk)()
 	err := f()
 	if err == nil {
 		watchdog.Feed(ctx)
