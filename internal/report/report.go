@@ -97,6 +97,7 @@ type Usage struct {
 	StoreRetries       int64   `json:"store_retries"`
 	StoreBytesRead     int64   `json:"store_bytes_read"`
 	StoreBytesWritten  int64   `json:"store_bytes_written"`
+	StoreBytesResent   int64   `json:"store_bytes_resent,omitempty"` // of those written, by a second try
 	WorkerSeconds      float64 `json:"worker_seconds"`
 	CPUSeconds         float64 `json:"worker_cpu_seconds"`
 	PeakRSS            int64   `json:"peak_rss_bytes"`
@@ -108,10 +109,10 @@ type Usage struct {
 }
 
 // counts lists the fields that are whole numbers and add up.
-func (u *Usage) counts() [18]*int64 {
+func (u *Usage) counts() [19]*int64 {
 	return [...]*int64{
 		&u.Links, &u.RendezvousMessages, &u.BytesDirect, &u.BytesForwarded, &u.BytesRelayed, &u.BytesStored,
-		&u.StoreReads, &u.StoreWrites, &u.StoreRetries, &u.StoreBytesRead, &u.StoreBytesWritten,
+		&u.StoreReads, &u.StoreWrites, &u.StoreRetries, &u.StoreBytesRead, &u.StoreBytesWritten, &u.StoreBytesResent,
 		&u.Frames.Data, &u.Frames.Offer, &u.Frames.Grant, &u.Frames.Echo, &u.Frames.Link, &u.Frames.Forwarded, &u.Frames.Writes,
 	}
 }

@@ -47,6 +47,7 @@ func (m *meter) usage() report.Usage {
 		StoreRetries:      now.Retries - then.Retries,
 		StoreBytesRead:    now.BytesRead - then.BytesRead,
 		StoreBytesWritten: now.BytesWritten - then.BytesWritten,
+		StoreBytesResent:  now.BytesResent - then.BytesResent,
 		WorkerSeconds:     time.Since(m.began).Seconds(),
 		CPUSeconds:        (cpuTime() - m.cpu).Seconds(),
 		Spent:             m.clock.Times(),

@@ -145,7 +145,9 @@ func (s *rankRound) find(action plan.Action) int {
 func (s *rankRound) mark(m plan.Mark) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.result.Marks[m] = s.round.Elapsed()
+	if m > plan.MarkMatched || s.result.Marks[plan.MarkMatched] == 0 { // What it is dealt comes after its own.
+		s.result.Marks[m] = s.round.Elapsed()
+	}
 }
 
 // about returns a rank's share, and what it has posted.
