@@ -4,5 +4,57 @@
 what the hardware allows, with and without deaths, and against 0.1.0? Is the rest work, the tail, or waiting? One machine cannot tell: the job has 316 GB of input, and the model
 gives each worker a sixty-fourth of its bytes.
 
-**Why 126 machines of 8 cores.** On 64, the machines' own network and the store took all of the cores, so a run said little about Lockstep. With 8 workers to a machine, links that are held to 100 Mbit/s
-leave the machines room. The limit is then exact, as it would be on functions, and what the job takes beyond it is ours.
+`bench/where REPORT` prints these tables. Workers divide their own time in `internal/spent`, and `bench/machines` samples each machine's `/proc` once a second.
+
+## The first table
+
+6,000M x 900M rows on 1,000 workers of 3 GiB, at 2311a02c, verified. One run, on 126 virtual machines of 8 cores, which also ran the store. One of them had the coordinator and the store's metadata.
+
+**It took 117.1 s. The limit is 54.6 s, so 2.15 times that.** The limit is 316 GB of input, 323 of output and 101 of exchange, each crossing the network once, at the 13.5 GB/s that plain TCP carried between these
+machines just before. The 101 is what 24 workers each exchanged in a run with hardly a second copy. The workers' CPU needs 16 s of the 1,000 cores.
+
+A worker read 426 MB for 316, wrote 408 for 323, and sent 287 for 101: it exchanged 148, and 94% of that took two hops. **So the job moved 1,120 GB for 740, which alone takes 83 s.**
+
+| Phase, by the job's clock, s | Half | 90% | Last |
+|---|--:|--:|--:|
+| Has a worker | 0.4 | 0.5 | 0.6 |
+| Has its routes | 3.3 | 3.8 | 5.2 |
+| Has built its buckets | 15.1 | 18.3 | 79.5, a replacement |
+| Has the last answers | 53.1 | 60.0 | 60.3 |
+| Has written its last output of round 1 | 68.9 | 73.4 | 79.6 |
+| Round 2, for the last tenth of the rows, is opened | | | 82.6 |
+| Has stopped in round 2 | 95.1 | 95.1 | 95.1 |
+| 3,008 files are published | | | 107.0 |
+| The job's state is removed | | | 117.1 |
+
+| Single requests, s | Count | Typical | Slowest 1% | Slowest |
+|---|--:|--:|--:|--:|
+| A part of the output | 24,170 | 2.0 | 15 | 56 |
+| A read | 66,513 | 0.41 | 9.4 | 36 |
+| Any other request to the store | 7,622 | 1.6 | 15 | 15 |
+| A call to another worker | 20,678,244 | 0.41 | 15 | 36 |
+
+| Up to the 90%, at 73 s | |
+|---|---|
+| A worker, by the first that is under way | Uploading 54%, waiting for peers 35%, downloading 4%, other requests 1%, only computing 0%, no step 6%. It kept 0.18 of a core busy |
+| A machine's cores | Lockstep 19%, the store 9%, the virtual network and the kernel 24%, waiting for the disk 0%, idle 48% |
+| Its network | 111 MB/s, where plain TCP had 108 |
+| Its disk | Busy 1% of the time |
+| The coordinator's machine | Idle 15%, and for 55% of the time some thread lacked a core |
+
+| Seconds | A machine sends, MB/s | What happens |
+|---|--:|---|
+| 0 to 18 | 108 | The build, and reading ahead. No output yet |
+| 18 to 54 | 141 | All at once. The network is the limit |
+| 54 to 81 | 44 | **At 60 s the round's clock winds it up,** with nine tenths done. Nobody may begin a morsel while the last parts go up, for 20 s |
+| 81 to 99 | 48 | Round 2 |
+| 99 to 117 | 1 | Publishing and tidying, at the pace of the store's one server of metadata |
+
+**Why the last were last.** Not more work, nor a slower machine: the last ten to write were on eight machines of usual speed, and used the usual CPU. They waited for single parts, and had an upload under way for 54 to 66 s where the median rank had 44.
+The store left some parts unanswered for 30 s. [SeaweedFS must not be sent a part twice](../docs/store.md), so 74 sound workers failed for a lost upload and were replaced, with their buckets and match flags.
+One machine's eight ranks were late in answering, which cost 29,000 of 395,000 second requests. The others were spread over all ranks: a full network makes somebody late all the time. 3,278 deals moved 14% of the rows.
+
+So up to 54 s the network was busy, with half as many bytes again as it needs. The other 63 s were mostly waiting.
+
+**A wrong guess: that twice the machines would carry twice the bytes.** We took 126 and not 64, so that links held to 100 Mbit/s would leave them room. Each carried 108 MB/s where 64 had carried 220, and a third of the cores' busy time was stolen by their hosts.
+They share about 14 GB/s however many they are. We gave them back after this one run.

@@ -16,6 +16,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -75,15 +76,20 @@ func run(peers []string) error {
 // its own: that is the common start.
 func connect(peers []string) ([]net.Conn, error) {
 	links := make([]net.Conn, len(peers)**streams)
-	for i := range links {
-		for links[i] == nil { // until the peer listens, or the run times out
-			var err error
-			links[i], err = net.Dial("tcp", net.JoinHostPort(peers[i%len(peers)], *port))
-			if err != nil {
-				time.Sleep(100 * time.Millisecond)
+	var dialing sync.WaitGroup
+	for first, peer := range peers {
+		dialing.Go(func() {
+			for i := first; i < len(links); { // until the peer listens, or the run times out
+				link, err := net.Dial("tcp", net.JoinHostPort(peer, *port))
+				if err != nil {
+					time.Sleep(100 * time.Millisecond)
+					continue
+				}
+				links[i], i = link, i+len(peers)
 			}
-		}
+		})
 	}
+	dialing.Wait()
 	for _, link := range links {
 		if err := receipt(link); err != nil {
 			return nil, err

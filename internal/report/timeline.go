@@ -40,7 +40,7 @@ func (t *Timeline) Note(now time.Duration, used func() Usage) {
 	}
 	u := used()
 	t.Moments = append(t.Moments, Moment{
-		now.Seconds(), u.WorkerSeconds, u.CPUSeconds, u.Spent, u.BytesDirect + u.BytesForwarded + u.BytesRelayed, u.StoreBytesRead, u.StoreBytesWritten,
+		now.Seconds(), u.WorkerSeconds, u.CPUSeconds, u.Spent, u.BytesDirect + 2*u.BytesForwarded + u.BytesRelayed, u.StoreBytesRead, u.StoreBytesWritten,
 	})
 	t.next = now + firstStep<<t.doublings
 }

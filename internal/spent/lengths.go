@@ -57,7 +57,7 @@ func (l Lengths) Summaries() (all []Summary) {
 		}
 		var shorter int64
 		for _, class := range slices.Sorted(maps.Keys(classes)) {
-			s.Slowest = math.Round(math.Pow(classFactor, float64(class))) * shortest.Seconds()
+			s.Slowest = math.Round(math.Pow(classFactor, float64(class))) / float64(time.Second/shortest)
 			if 2*shorter <= s.Count {
 				s.Median = s.Slowest
 			}
