@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"slices"
+	"strings"
 
 	"lockstep/store"
 	"lockstep/test/s3server"
@@ -31,6 +32,16 @@ func (p testStore) sealEach(upload store.Upload, data []byte, spurts []int) (sea
 	return seals
 }
 
+// twinsOf tells the other uploads that its key has now. In S3, a request to begin one leaves a second if it is sent twice, as after a lost reply.
+func (p testStore) twinsOf(seal store.Staged) func(store.Staged) bool {
+	p.Helper()
+	listed, err := p.ListStaged(p.Context(), seal.Key)
+	p.expect(nil, err)
+	return func(u store.Staged) bool {
+		return strings.HasPrefix(p.url, "s3://") && u.ID() != seal.ID() && slices.ContainsFunc(listed, func(l store.Staged) bool { return l.ID() == u.ID() })
+	}
+}
+
 func anySealIsPublished(p testStore) {
 	data, size, publishers := random(34<<20), 0, 2
 	if s3server.Kind() == s3server.LocalStack { // See publishAtOnce.
@@ -45,12 +56,13 @@ func anySealIsPublished(p testStore) {
 			p.Fatalf("%+v does not describe the first %d bytes", seal, size)
 		}
 		p.expect(nil, p.CheckStaged(p.Context(), seal))
+		isTwin := p.twinsOf(seal)
 		for _, err := range together(publishers, func(int) error { return p.Publish(p.Context(), seal) }) {
 			p.expect(nil, err)
 		}
 		p.expect(nil, p.CheckStaged(p.Context(), seal))
 		p.holds(key, data[:size])
-		if left, err := p.ListStaged(p.Context(), key); len(left) > 0 || err != nil {
+		if left, err := p.ListStaged(p.Context(), key); slices.ContainsFunc(left, func(u store.Staged) bool { return !isTwin(u) }) || err != nil {
 			p.Fatalf("%v is left, with the error %v", left, err)
 		}
 	}
