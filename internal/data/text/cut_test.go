@@ -125,6 +125,18 @@ func TestTheRangesOfAGzipFileInOrderInflateItOnce(t *testing.T) {
 	}
 }
 
+// The decoder may hold more text at a block's end than one read takes.
+func TestABlockOfGzipMayEndWithAnyLengthOfTextUnread(t *testing.T) {
+	text, want := drawCSV(rand.New(rand.NewPCG(5, 5)), 20_000, "x", "y", "z")
+	for _, block := range []int{20_000, 40_000, 60_000, 90_000} {
+		table := must(inspect("t.csv.gz#quote=none", texttest.Gzip(block, text)))
+		table.Files[0].Body = 30
+		if got, err := table.rows(40); err != nil || !slices.Equal(got, want) {
+			t.Errorf("blocks of %d bytes give %d rows of %d: %v", block, len(got), len(want), err)
+		}
+	}
+}
+
 // hints are a job's, by name.
 type hints struct{ sync.Map }
 

@@ -36,7 +36,7 @@ type gunzip struct {
 	member int64
 	sum    uint32
 	length int64
-	// place is that of the block which is being read, and last that of the last text. ended is set during the read that ends a block.
+	// place is that of the block which is being read, and last that of the last text. ended follows a block whose text is not yet all read.
 	place, last int64
 	ended       *bookmark
 	// kept is when and where it last gave the job a bookmark.
@@ -70,9 +70,8 @@ func (z *gunzip) endBlock(next flate.InflateCheckpoint) {
 	if mark.Window = nil; z.crosses(mark, z.span.from) || z.crosses(mark, z.span.to) || z.isDue(mark) {
 		mark.Window, mark.isWhole = bytes.Clone(next.Window), true
 	}
-	if z.ended = mark; next.UncompressedOffset == z.length { // No text is waiting, so the read goes on into the next block.
-		z.pass()
-	}
+	z.ended = mark
+	z.pass() // If no text is waiting, the read goes on into the next block.
 }
 
 func (z *gunzip) crosses(mark *bookmark, offset int64) bool {
@@ -88,6 +87,9 @@ func (z *gunzip) isDue(mark *bookmark) bool {
 // pass goes on to the next block, once all text of the one that has ended is counted.
 func (z *gunzip) pass() {
 	mark := z.ended
+	if mark == nil || mark.UncompressedOffset > z.length {
+		return
+	}
 	if mark.Sum, z.place, z.ended = z.sum, mark.place(), nil; !mark.isWhole {
 		return
 	}
@@ -113,7 +115,7 @@ func (z *gunzip) more(text []byte, _ int, _ int64) ([]byte, int64, error) {
 	}
 }
 
-// read gives some text of one block, or none. The decoder never has more at a time than its window, which p must hold.
+// read gives some text of one block, or none.
 func (z *gunzip) read(p []byte) (int, error) {
 	if z.flate == nil {
 		if z.offset() == z.in.Object.Size {
@@ -127,9 +129,7 @@ func (z *gunzip) read(p []byte) (int, error) {
 	}
 	n, err := z.flate.Read(p)
 	z.sum, z.length, z.last = crc32.Update(z.sum, crc32.IEEETable, p[:n]), z.length+int64(n), z.place
-	if z.ended != nil {
-		z.pass()
-	}
+	z.pass()
 	if errors.Is(err, io.EOF) { // If that is the store's, so is the trailer's error.
 		z.flate, err = nil, z.readTrailer()
 	}
