@@ -40,6 +40,7 @@ var claims = map[string]func(testStore){
 	"Flush changes no byte of an upload":         flushedAnywhere,
 	"any seal can be published":                  anySealIsPublished,
 	"what follows a published seal never counts": laterPartsNeverCount,
+	"a published seal ends its upload":           nothingFollowsAPublishedSeal,
 	"a discarded seal cannot come back":          discardedSealStaysGone,
 	"a published object is never replaced":       neverReplaced,
 	"a discarded upload cannot come back":        discardedStaysGone,

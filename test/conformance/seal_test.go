@@ -69,6 +69,18 @@ func anySealIsPublished(p testStore) {
 	p.lists("", "a", "b", "c", "d")
 }
 
+func nothingFollowsAPublishedSeal(p testStore) {
+	data, upload := random(5<<20), p.begin("k")
+	p.expect(nil, p.Publish(p.Context(), p.sealEach(upload, data, []int{len(data)})[0]))
+	published := p.lists("", "k")
+	_, _ = upload.Write(data)
+	if _, err := upload.Finish(); err == nil {
+		p.Fatal("the upload was finished after a seal of it had been published")
+	}
+	p.isStill(published, data)
+}
+
+// A part that arrives while its upload is completed may bring that back, as it does on versitygw. So this one may be finished.
 func laterPartsNeverCount(p testStore) {
 	data, upload := random(5<<20), p.begin("k")
 	seal := p.sealEach(upload, data, []int{len(data)})[0]
@@ -85,9 +97,14 @@ func laterPartsNeverCount(p testStore) {
 	p.expect(nil, errs[0])
 	published := p.lists("", "k")
 	_, _ = upload.Write(data)
-	if _, err := upload.Finish(); err == nil {
-		p.Fatal("the upload was finished after a seal of it had been published")
+	if whole, err := upload.Finish(); err == nil && p.Publish(p.Context(), whole) == nil {
+		p.Fatal("the whole upload was published after a seal of it")
 	}
+	p.isStill(published, data)
+}
+
+func (p testStore) isStill(published []store.Object, data []byte) {
+	p.Helper()
 	if p.holds("k", data); !slices.Equal(p.lists("", "k"), published) {
 		p.Fatal("the object has changed")
 	}
