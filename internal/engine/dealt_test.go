@@ -3,6 +3,7 @@ package engine_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,27 +17,29 @@ import (
 	"lockstep"
 	"lockstep/internal/engine/op/scan/scantest"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/planner"
 	"lockstep/join"
 	"lockstep/locksteptest"
 )
 
-// dying returns the join by lookup, in which the first workers of some ranks are killed so long into a round, or when their steps end if that is sooner.
-func dying(job <-chan *locksteptest.Job, kills map[int][]lockstep.Rank, after time.Duration) lockstep.Program {
-	p := altered(func(o *plan.Task) { o.Sizes.Matchers, o.Sizes.Message, o.LateStart = 2, 256, 1 })
+// dying returns the join's step, in which the first workers of some ranks are killed so long into a round, or when their steps end if that is sooner.
+func dying(job <-chan *locksteptest.Job, kills map[int][]lockstep.Rank, after time.Duration) lockstep.Step {
 	var killed [10][10]atomic.Bool
 	running := sync.OnceValue(func() *locksteptest.Job { return <-job })
-	p.Step = func(ctx context.Context, r *lockstep.Round) error {
+	return func(ctx context.Context, r *lockstep.Round) error {
 		if !slices.Contains(kills[r.Number()], r.Rank()) || killed[r.Number()][r.Rank()].Swap(true) {
 			return join.Program.Step(ctx, r)
 		}
-		life, cancel := context.WithTimeout(ctx, after)
-		defer cancel()
-		_ = join.Program.Step(life, r)
-		running().Kill(r.Rank())
+		// A step that was called off first would tell the dealer so, which a death does not.
+		kill := sync.OnceFunc(func() { running().Kill(r.Rank()) })
+		if after > 0 {
+			defer time.AfterFunc(after, kill).Stop()
+			_ = join.Program.Step(ctx, r)
+		}
+		kill()
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	return p
 }
 
 // sortedTables returns a large table in the order of its ids, and a small one. Each has keys that the other lacks.
@@ -59,7 +62,8 @@ func repeatsForFlags(how join.Kind, rounds int, result lockstep.Result) bool {
 	return how != join.Right && how != join.Full && strings.Count(labels(result), "probe")+strings.Count(labels(result), "join") > rounds
 }
 
-func TestOthersFinishTheRowsOfADeadWorker(t *testing.T) {
+// A successor may be quick enough to do the rows itself. TestOthersFinishTheRowsOfAWorkerThatIsLateOrDead has one that cannot.
+func TestTheRowsOfADeadWorkerAreFinishedInItsRound(t *testing.T) {
 	left, right := sortedTables()
 	for name, c := range map[string]struct {
 		rounds int
@@ -77,7 +81,9 @@ func TestOthersFinishTheRowsOfADeadWorker(t *testing.T) {
 					t.Parallel()
 					joined := trial{left: left, right: right, args: join.Args{How: how, Plan: join.PlanLookup, MinRounds: c.rounds}, options: locksteptest.Options{Ranks: 4}}
 					jobs := make(chan *locksteptest.Job, 1)
-					job := joined.start(t, dying(jobs, c.kills, after))
+					program := altered(func(o *plan.Task) { o.Sizes.Matchers, o.Sizes.Message, o.LateStart = 2, 256, 1 })
+					program.Step = dying(jobs, c.kills, after)
+					job := joined.start(t, program)
 					jobs <- job
 					if result := joined.check(t, job); result.Replacements == 0 && after == 0 || result.RoundsRedone > 0 || repeatsForFlags(how, c.rounds, result) {
 						t.Errorf("the rounds were %q, and %d were redone", labels(result), result.RoundsRedone)
@@ -107,7 +113,30 @@ func stalling(round int, rank lockstep.Rank) lockstep.Program {
 	return p
 }
 
-func TestOthersFinishTheRowsOfAWorkerThatIsLate(t *testing.T) {
+// countingMoved returns a program that adds up the probe rows which count, of a rank's share of a round, by whether another rank did them.
+func countingMoved(p lockstep.Program, round int, rank lockstep.Rank, moved map[bool]int) lockstep.Program {
+	planned := p.Plan
+	p.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		next, err := planned(ctx, s)
+		if err != nil || s.Round != round {
+			return next, err
+		}
+		var task plan.Task
+		seals, err := planner.DecodeSeals(s.Seals)
+		if err := errors.Join(err, json.Unmarshal(s.Plan.Common, &task)); err != nil {
+			return nil, err
+		}
+		for _, kept := range next.Keep {
+			if seal := seals[kept]; seal.Share == int(rank) && task.Work[seal.Work].Action == plan.Scanning {
+				moved[seal.Rank != seal.Share] += seal.Units.Len()
+			}
+		}
+		return next, nil
+	}
+	return p
+}
+
+func TestOthersFinishTheRowsOfAWorkerThatIsLateOrDead(t *testing.T) {
 	// Footers and keys can be read, but not the first column, which follows 4 bytes.
 	scantest.Serve(t, func(path string, r *http.Request) {
 		file, err := os.Stat(path)
@@ -118,15 +147,25 @@ func TestOthersFinishTheRowsOfAWorkerThatIsLate(t *testing.T) {
 	left, right := sortedTables()
 	for _, how := range append([]join.Kind{join.Inner}, kinds...) {
 		for rounds, lateIn := range map[int]int{1: 1, 3: 4} {
-			t.Run(fmt.Sprintf("%s in %d rounds", how, rounds), func(t *testing.T) {
-				t.Parallel()
-				joined := trial{left: left, right: right, args: join.Args{How: how, Plan: join.PlanLookup, MinRounds: rounds}, options: locksteptest.Options{Ranks: 4}}
-				job := joined.start(t, stalling(lateIn, 2))
-				if result := joined.check(t, job); !strings.Contains(fmt.Sprint(result.Notes["second_copies"]), "share") || repeatsForFlags(how, rounds, result) || result.RoundsRedone+result.Replacements > 0 {
-					t.Errorf("the rounds were %q, with %d redone and %d replacements", labels(result), result.RoundsRedone, result.Replacements)
-				}
-				joined.checkOrder(t, job)
-			})
+			for deaths, killed := range [][]lockstep.Rank{nil, {2}} {
+				t.Run(fmt.Sprintf("%s in %d rounds with %d deaths", how, rounds, deaths), func(t *testing.T) {
+					t.Parallel()
+					joined := trial{left: left, right: right, args: join.Args{How: how, Plan: join.PlanLookup, MinRounds: rounds}, options: locksteptest.Options{Ranks: 4}}
+					jobs, moved := make(chan *locksteptest.Job, 1), map[bool]int{}
+					program := countingMoved(stalling(lateIn, 2), lateIn, 2, moved)
+					program.Step = dying(jobs, map[int][]lockstep.Rank{lateIn: killed}, 0)
+					job := joined.start(t, program)
+					jobs <- job
+					result := joined.check(t, job)
+					if moved[true] == 0 || !strings.Contains(fmt.Sprint(result.Notes["second_copies"]), "share") {
+						t.Errorf("others did %d rows and the rank %d, and the report has %v", moved[true], moved[false], result.Notes["second_copies"])
+					}
+					if repeatsForFlags(how, rounds, result) || result.RoundsRedone > 0 || result.Replacements != deaths {
+						t.Errorf("the rounds were %q, with %d redone and %d replacements", labels(result), result.RoundsRedone, result.Replacements)
+					}
+					joined.checkOrder(t, job)
+				})
+			}
 		}
 	}
 }
