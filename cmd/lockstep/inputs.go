@@ -64,20 +64,26 @@ func summarizeInputs(w io.Writer, r *report.Report) {
 	}
 	notes.print(w, about)
 	for _, in := range notes.Inputs {
-		size := display.Count(in.Rows, "row") + " in " + display.Count(int64(in.Read), "file")
+		files := display.Count(int64(in.Read), "file")
+		size := display.Count(in.Rows, "row") + " in " + files
 		if in.Estimated {
-			size = "about " + cardinality.Spell(float64(in.Rows)) + " rows in " + display.Count(int64(in.Read), "file")
+			size = "about " + cardinality.Spell(float64(in.Rows)) + " rows in " + files
+		}
+		read := "read " + size
+		passing, counted := notes.Passing[in.Table]
+		if in.Estimated && counted {
+			read = "took " + display.Count(passing, "row") + " from " + files
 		}
 		if r.DryRun {
 			fmt.Fprintf(w, "  %-8s  %s\n", in.Table, size)
 		} else if notes.Unmatched == nil {
-			fmt.Fprintf(w, "  %-8s  read %s\n", in.Table, size)
+			fmt.Fprintf(w, "  %-8s  %s\n", in.Table, read)
 		} else if unmatched := notes.Unmatched[in.Table]; unmatched == nil {
-			fmt.Fprintf(w, "  %-8s  read %s; rows without a partner were not counted, since match flags were lost\n", in.Table, size)
+			fmt.Fprintf(w, "  %-8s  %s; rows without a partner were not counted, since match flags were lost\n", in.Table, read)
 		} else {
-			fmt.Fprintf(w, "  %-8s  read %s; %s found no partner\n", in.Table, size, display.Count(*unmatched, "row"))
+			fmt.Fprintf(w, "  %-8s  %s; %s found no partner\n", in.Table, read, display.Count(*unmatched, "row"))
 		}
-		if passing, counted := notes.Passing[in.Table]; counted && passing < in.Rows && !in.Estimated {
+		if counted && passing < in.Rows && !in.Estimated {
 			fmt.Fprintf(w, "            the filter keeps %s%s, and rules out %s unread\n", about, display.Count(passing, "row"), display.Count(in.Pruned, "row"))
 		}
 		for _, directory := range in.NotColumns {
