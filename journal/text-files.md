@@ -64,7 +64,10 @@ It is the oracle of a fuzz test, which wants the same cells for whatever it read
 | The same with only `GT`, 244 MB in 12 MB | 0.66 | 0.64 | 0.27 |
 
 It was as fast as libdeflate, and passed its tests at once. It went because a decoder of untrusted bytes in assembly is a thing to keep for ever, and this project prefers a library for that.
-The price is paid by a query of a few fields of a compressed file, in which inflating is nearly all the work. If that comes to matter most, begin with that commit.
+
+**The library then caught up.** klauspost/compress 1.21 inflates in assembly. That upgrade alone took five fields of a bgzip VCF from 2.3 and 2.7 times bcftools' CPU to 1.05 and 1.10, in single runs.
+It also broke our plain gzip, and no test noticed: we had counted on the decoder holding at most 32 KiB at a block's end, and it now holds 64. A file whose first block had between 32 and 64 KiB of text was called damaged once it was cut there.
+We found that by reading the comment that stated the assumption. A block now ends when its text has all been counted (`TestABlockOfGzipMayEndWithAnyLengthOfTextUnread`).
 
 ## Plain gzip
 
@@ -101,14 +104,15 @@ A row of totals or of units is read as data, as DuckDB does. So is `1.250` with 
 
 [The figures](../docs/benchmarks.md#text) meet the goal for CSV, 1.5 times DuckDB's CPU, and that for a VCF's genotypes, which is bcftools'. Two goals are missed.
 
-- **A VCF's sites take 1.6 to 2.7 times bcftools' CPU.** In a plain file the gap is about what any job takes to start, 0.3 s. In bgzip it is inflating: the library takes two and a half times as long as libdeflate.
+- **A VCF's sites take a little more than bcftools' CPU in bgzip, and up to twice as much in a plain file.** The gap is what any job takes to start, about 0.35 s: eight processes, of which six are the lab and its services.
+  Its profile is flat. Hashing the source, compiling regular expressions and TLS have 7% each, and the rest is page faults and system calls. Of the work itself, 62% is the library's kernel in bgzip, and in a plain file half is the kernel's copy, which bcftools pays too.
 - **Eight workers are 7.0 times as fast as one, not 8.** An eighth of the one's time is 4.5 s. The rest is starting, planning, and for a CSV about 1 MB that each worker reads beyond its range.
   At first a file with no ETag was checked by reading 64 KiB of it again after every 256 KiB, which made the download a quarter larger.
 
 Still to do:
 
 - Text is parsed twice in a lookup, once for the keys, though it is downloaded once.
-- Morsels do not report their rows, so the summary estimates them, and a join's outcomes are not added up against them.
+- Morsels do not report their rows. A join counts them by their outcomes, with nothing to add those up against, and a query's summary estimates them.
 - A tabix index is not used, so a filter on a region reads the whole file.
 - Each sample's name is spelled out in every record. A repeated leaf cannot be a dictionary vector, and encoding those names is a quarter of the time to write genotypes.
 - A late value that does not fit fails the job. The step could begin again with a wider type, but the query would have to be bound again.

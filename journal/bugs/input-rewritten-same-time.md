@@ -26,5 +26,5 @@ Falling back on the content when only the change time differs does not help eith
 | Accept a new change time if the mode, owner or number of links changed too | A `cp -p` from a file with another mode. It also still refuses a `chmod` to the same mode, and a link that came and went |
 | Accept it if the footer is the same | A corrected value in a page whose size and bounds stay the same |
 
-One way gives no wrong answer: the command could begin the job again by itself, on the files as they are then. That needs a job to replace its own failed run without `--overwrite`, and was not built.
+One way gives no wrong answer: the command could begin the job again by itself, on the files as they are then. We decided against it. A command without `--overwrite` would then drop saved rounds, which no retry may do, and it would do so for a real rewrite in the middle of a job too, of which its owner should hear.
 A running job's error now names these causes.
