@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"slices"
+	"strings"
 
 	"lockstep/store"
 	"lockstep/test/s3server"
@@ -31,6 +32,16 @@ func (p testStore) sealEach(upload store.Upload, data []byte, spurts []int) (sea
 	return seals
 }
 
+// twinsOf tells the other uploads that its key has now. In S3, a request to begin one leaves a second if it is sent twice, as after a lost reply.
+func (p testStore) twinsOf(seal store.Staged) func(store.Staged) bool {
+	p.Helper()
+	listed, err := p.ListStaged(p.Context(), seal.Key)
+	p.expect(nil, err)
+	return func(u store.Staged) bool {
+		return strings.HasPrefix(p.url, "s3://") && u.ID() != seal.ID() && slices.ContainsFunc(listed, func(l store.Staged) bool { return l.ID() == u.ID() })
+	}
+}
+
 func anySealIsPublished(p testStore) {
 	data, size, publishers := random(34<<20), 0, 2
 	if s3server.Kind() == s3server.LocalStack { // See publishAtOnce.
@@ -45,18 +56,31 @@ func anySealIsPublished(p testStore) {
 			p.Fatalf("%+v does not describe the first %d bytes", seal, size)
 		}
 		p.expect(nil, p.CheckStaged(p.Context(), seal))
+		isTwin := p.twinsOf(seal)
 		for _, err := range together(publishers, func(int) error { return p.Publish(p.Context(), seal) }) {
 			p.expect(nil, err)
 		}
 		p.expect(nil, p.CheckStaged(p.Context(), seal))
 		p.holds(key, data[:size])
-		if left, err := p.ListStaged(p.Context(), key); len(left) > 0 || err != nil {
+		if left, err := p.ListStaged(p.Context(), key); slices.ContainsFunc(left, func(u store.Staged) bool { return !isTwin(u) }) || err != nil {
 			p.Fatalf("%v is left, with the error %v", left, err)
 		}
 	}
 	p.lists("", "a", "b", "c", "d")
 }
 
+func nothingFollowsAPublishedSeal(p testStore) {
+	data, upload := random(5<<20), p.begin("k")
+	p.expect(nil, p.Publish(p.Context(), p.sealEach(upload, data, []int{len(data)})[0]))
+	published := p.lists("", "k")
+	_, _ = upload.Write(data)
+	if _, err := upload.Finish(); err == nil {
+		p.Fatal("the upload was finished after a seal of it had been published")
+	}
+	p.isStill(published, data)
+}
+
+// A part that arrives while its upload is completed may bring that back, as it does on versitygw. So this one may be finished.
 func laterPartsNeverCount(p testStore) {
 	data, upload := random(5<<20), p.begin("k")
 	seal := p.sealEach(upload, data, []int{len(data)})[0]
@@ -73,9 +97,14 @@ func laterPartsNeverCount(p testStore) {
 	p.expect(nil, errs[0])
 	published := p.lists("", "k")
 	_, _ = upload.Write(data)
-	if _, err := upload.Finish(); err == nil {
-		p.Fatal("the upload was finished after a seal of it had been published")
+	if whole, err := upload.Finish(); err == nil && p.Publish(p.Context(), whole) == nil {
+		p.Fatal("the whole upload was published after a seal of it")
 	}
+	p.isStill(published, data)
+}
+
+func (p testStore) isStill(published []store.Object, data []byte) {
+	p.Helper()
 	if p.holds("k", data); !slices.Equal(p.lists("", "k"), published) {
 		p.Fatal("the object has changed")
 	}
