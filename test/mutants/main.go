@@ -93,7 +93,7 @@ var mutants = []mutant{
 	{1, "lookup: begin a page one row early", stream, "= a.Rows\n", "= a.Rows - 1\n", asking},
 	{1, "lookup: keep another key's answer", "internal/engine/op/lookup/again.go", "\trows := 0\n",
 		"earlier[1], earlier[2] = earlier[2], earlier[1]\nrows := 0\n", asking},
-	{1, "lookup: give two rows each other's keys", wave, "Add(w.keyOf, &keys)\n", "Add(w.keyOf, &keys)\nw.keyOf[1], w.keyOf[2] = w.keyOf[2], w.keyOf[1]\n", asking},
+	{1, "lookup: give two rows each other's keys", wave, "Add(numbers[:0], &keys)\n", "Add(numbers[:0], &keys)\nnumbers[1], numbers[2] = numbers[2], numbers[1]\n", asking},
 	{1, "lookup: leave a row out of a page", serve, "\tn, size := a.fit(found.Rows)",
 		"if found.Len() > 9 && found.Places[0] != found.Places[1] { found = found.Slice(1, found.Len()) }\nn, size := a.fit(found.Rows)", asking},
 	{1, "drawn: swap two keys' numbers when second servers are asked", stream, marshalPart, marshalPart + swapTwo, drawn},

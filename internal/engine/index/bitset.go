@@ -3,7 +3,10 @@ package index
 import (
 	"iter"
 	"math/bits"
+	"slices"
 	"sync/atomic"
+
+	"lockstep/internal/data/columnar/mem"
 )
 
 // Bitset has a bit for each number, and one for None that is never set.
@@ -39,11 +42,27 @@ func (b Bitset) each(n int, flip uint32) iter.Seq[int32] {
 
 // Set sets the bits of all numbers other than None.
 func (b Bitset) Set(numbers ...int32) {
-	for _, number := range numbers {
-		// Most are set already, and reading costs far less than writing to shared memory.
-		if !b.Has(number) && number != None {
+	// Writing to shared memory costs far more than reading, and a branch on each bit would often be mispredicted.
+	var buffer [blockKeys]int32
+	for some := range slices.Chunk(numbers, blockKeys) {
+		n := uint(0)
+		for _, number := range some {
+			buffer[n%blockKeys] = number
+			n += uint(bit(number != None) &^ bit(b.Has(number)))
+		}
+		for _, number := range buffer[:n] {
 			i := uint32(number + 1)
 			b[i/32].Or(1 << (i % 32))
 		}
 	}
+}
+
+// BitsetOf returns the bits, for the numbers below n, of which some are set. None is not among those.
+func BitsetOf(n int, numbers []int32) Bitset {
+	words := make([]uint32, n/32+1)
+	for _, number := range numbers {
+		i := uint32(number + 1)
+		words[i/32] |= 1 << (i % 32)
+	}
+	return mem.View[atomic.Uint32](mem.Bytes(words))
 }

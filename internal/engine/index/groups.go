@@ -1,6 +1,10 @@
 package index
 
-import "slices"
+import (
+	"slices"
+
+	"lockstep/internal/data/columnar/mem"
+)
 
 // Groups has the rows of each key, by the key's number. Goroutines may share it.
 type Groups struct {
@@ -62,6 +66,15 @@ func (g *Groups) only(key int32) int32 {
 	return g.rows[(key+1)&^isInOrder] & (key | ^isInOrder)
 }
 
+// Prefetch has what Count reads of some keys brought to the cache.
+func (g *Groups) Prefetch(keys []int32) {
+	if g.starts != nil {
+		mem.Prefetch(g.starts, keys)
+	} else if int(g.inOrder) < g.Len()/2 {
+		mem.Prefetch(g.rows[1:], keys)
+	}
+}
+
 // Count returns how many rows a key has, which may be None.
 func (g *Groups) Count(key int32) int32 {
 	if g.starts == nil {
@@ -74,11 +87,14 @@ func (g *Groups) Count(key int32) int32 {
 func (g *Groups) NotEmpty(n int) Bitset {
 	flags := NewBitset(n)
 	for i := range flags {
-		var word uint32
-		for key := max(32*i-1, 0); key < min(32*i+31, n); key++ { // Bit 0 is None's.
-			word |= uint32(min(g.Count(int32(key)), 1)) << (uint(key+1) % 32)
+		first, end, word := max(32*i, 1), min(32*i+32, n+1), uint32(0) // Bit 0 is None's.
+		for at := end - 1; at >= first && g.starts == nil; at-- {
+			word = word<<1 | ^uint32(g.rows[at])>>31
 		}
-		flags[i].Store(word)
+		for at := end - 1; at >= first && g.starts != nil; at-- {
+			word = word<<1 | uint32(g.starts[at-1]-g.starts[at])>>31
+		}
+		flags[i].Store(word << (first % 32))
 	}
 	return flags
 }
@@ -103,7 +119,7 @@ func (g *Groups) Most() int {
 // AreSingle reports whether no key has several rows.
 func (g *Groups) AreSingle() bool { return g.starts == nil }
 
-// ByRow replaces some keys, which may be None, with their rows, of which there are n in all. It returns the groups in which
+// ByRow replaces some keys, but for negative ones, with their rows, of which there are n in all. It returns the groups in which
 // each row is its own key. No key may have several.
 func (g *Groups) ByRow(keys []int32, n int) *Groups {
 	for i, key := range keys {

@@ -58,6 +58,21 @@ func (k *Keys) divide() {
 	}
 }
 
+// Keep leaves only some rows, which are in order and not Null.
+func (k *Keys) Keep(rows []int32) {
+	for i, row := range rows {
+		k.Hashes[i] = k.Hashes[row]
+	}
+	if !k.Words() {
+		for i, row := range rows {
+			k.cells[i] = k.cells[row]
+		}
+		k.cells = k.cells[:len(rows)]
+	}
+	k.Hashes, k.Null = k.Hashes[:len(rows)], k.Null[:len(rows)]
+	clear(k.Null)
+}
+
 // AppendRow adds the key of one of other's rows, which is not Null. Both must
 // come from the same Format.
 func (k *Keys) AppendRow(other *Keys, row int) {

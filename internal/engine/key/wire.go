@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
-	"slices"
 
 	"github.com/parquet-go/bitpack"
 	"github.com/zeebo/xxh3"
@@ -20,20 +19,24 @@ var errMalformed = errors.New("a list of keys is malformed")
 // Marshal appends to dst the keys of some rows that are not Null, until dst has
 // limit bytes. It returns the rows that are left.
 func (k *Keys) Marshal(dst []byte, rows []int32, limit int) (_ []byte, rest []int32) {
+	if k.Words() {
+		room := min(max(limit-len(dst), 0), 8*len(rows))
+		n := (room + 7) / 8
+		for i, words := 0, mem.Extend(&dst, 8*n); i < n; i++ {
+			binary.LittleEndian.PutUint64(words[8*i:], k.Hashes[rows[i]])
+		}
+		return dst, rows[n:]
+	}
 	for i, row := range rows {
 		if len(dst) >= limit {
 			return dst, rows[i:]
 		}
-		if k.Words() {
-			dst = binary.LittleEndian.AppendUint64(dst, k.Hashes[row])
-		} else {
-			const ahead = 64
-			if i%ahead == 0 {
-				k.Prefetch(rows[i:min(i+ahead, len(rows))])
-			}
-			key := k.Bytes(int(row))
-			dst = append(binary.AppendUvarint(dst, uint64(len(key))), key...)
+		const ahead = 64
+		if i%ahead == 0 {
+			k.Prefetch(rows[i:min(i+ahead, len(rows))])
 		}
+		key := k.Bytes(int(row))
+		dst = append(binary.AppendUvarint(dst, uint64(len(key))), key...)
 	}
 	return dst, nil
 }
@@ -42,9 +45,8 @@ func (k *Keys) Marshal(dst []byte, rows []int32, limit int) (_ []byte, rest []in
 func (f *Format) Unmarshal(data []byte, k *Keys) error {
 	k.reset(0)
 	if f.isWord() {
-		for ; len(data) >= 8; data = data[8:] {
-			k.Hashes = append(k.Hashes, binary.LittleEndian.Uint64(data))
-		}
+		k.Hashes = resize(k.Hashes, len(data)/8)
+		data = data[copy(mem.Bytes(k.Hashes), data):]
 	} else {
 		data = k.unmarshalBytes(data, f.seed)
 		k.divide()
@@ -76,12 +78,14 @@ func (f *Format) Pack(marshalled []byte) []byte {
 	if !f.isWord() || len(marshalled) == 0 {
 		return marshalled
 	}
-	hashes := make([]uint64, len(marshalled)/8)
-	for i := range hashes {
-		hashes[i] = binary.LittleEndian.Uint64(marshalled[8*i:])
+	scratch := mem.Get(len(marshalled))
+	defer mem.Put(scratch)
+	hashes := mem.View[uint64](scratch[:copy(scratch, marshalled)])
+	least, most := hashes[0], hashes[0]
+	for _, hash := range hashes {
+		least, most = min(least, hash), max(most, hash)
 	}
-	least := slices.Min(hashes)
-	width := max(bits.Len64(slices.Max(hashes)-least), 1)
+	width := max(bits.Len64(most-least), 1)
 	for i := range hashes {
 		hashes[i] -= least
 	}
@@ -103,7 +107,10 @@ func (f *Format) Unpack(data []byte, k *Keys) error {
 		return errMalformed
 	}
 	k.reset(int(n))
-	bitpack.Unpack(k.Hashes, slices.Concat(in.Rest, make([]byte, bitpack.PaddingInt64)), uint(width))
+	padded := mem.Get(len(in.Rest) + bitpack.PaddingInt64)
+	defer mem.Put(padded)
+	copy(padded, in.Rest)
+	bitpack.Unpack(k.Hashes, padded, uint(width))
 	for i := range k.Hashes {
 		k.Hashes[i] += least
 	}

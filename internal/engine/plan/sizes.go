@@ -24,6 +24,8 @@ type Sizes struct {
 	Weighs bool `json:",omitempty"`
 	// Distinct is about how many keys a morsel looks up.
 	Distinct int
+	// FilterBlocks, unless it is zero, has a lookup in the step's own set use an index.Filter with so many for each bucket.
+	FilterBlocks int `json:",omitempty"`
 
 	// Prefetch is the bytes of input that may be held as they are stored.
 	Prefetch int64

@@ -41,6 +41,8 @@ type step struct {
 	// Outgrown is as in a plan.Budget.
 	Outgrown  float64
 	Estimates plan.Sample
+	// Absent is about the part of the probe rows that have no partner.
+	Absent float64
 
 	// Phase is that of the round last planned, and Modelled its seconds by the cost function. Its Plan is never PlanAuto.
 	Phase    phase
@@ -208,6 +210,10 @@ func (p *step) begin(expected *cardinality.Estimate) {
 			p.Estimates.Output = max(p.Estimates.Output, min(e.Pairs, p.job.mostRows()))
 		}
 	}
+	p.Absent = 1 - min(e.Partnered[0]/max(p.passed(skew.Probe), 1), 1)
+	if !isBare(s.Build) { // Each row is taken to have had one partner, before the others were dropped.
+		p.Absent = 1 - min(build.Passing, 1)
+	}
 	if p.joins() && probe.Pilot.Rows == 0 {
 		p.guessPilot()
 	}
@@ -278,6 +284,7 @@ func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Sh
 	w := p.inWaves(all.part(rounds))
 	if task.Sizes = p.sizes(w); p.joins() {
 		task.Undecided = []plan.Ranges{flow.Own: p.Progress.Set.Undecided}
+		p.planFilter(w, &task.Sizes)
 	}
 	task.LateStart = p.lateStart(w)
 	p.fitOpenPasses(task.Sizes)

@@ -140,7 +140,7 @@ func (b *batch) answered(l *lookup.Lookup, morsel split.Span, w lookup.Wave) {
 	if l != b.lookup {
 		return
 	}
-	if len(b.undecided()) > 0 {
+	if len(b.undecided()) > 0 && w.Keys != nil {
 		b.asked.keep(morsel, w.Keys)
 	}
 	b.wavesMu.Lock()

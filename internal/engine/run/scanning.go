@@ -23,6 +23,9 @@ func (s *rankRound) addChain(ctx context.Context, at int) {
 			Plan: l.Lookup, Work: &s.Work[at], Sizes: &s.Sizes, Format: l.keyed.Format, Matcher: l.matcher, Buckets: s.servers[l.Set],
 			Asker: s.asker, Answerers: min(s.matchers(), answerers), Newcomer: s.newcomer, Mark: s.mark,
 		}
+		if l.Set == flow.Own {
+			configs[i].FilterBlocks = s.Sizes.FilterBlocks
+		}
 	}
 	own := slices.IndexFunc(links, func(l link) bool { return l.Set == flow.Own })
 	s.asked = newAskedKeys(s.round.Memory())

@@ -58,10 +58,12 @@ type Router struct {
 	partitions int
 	slots      []Grid // open addressing by class; free if it has no lines
 	// filter has a bit set for each grid, and is small enough to stay in a cache.
-	filter [1 << 13]uint32
+	filter [filterWords]uint32
 	// copied says, by Side, whether any grid sends a row to several partitions.
 	copied [2]bool
 }
+
+const filterWords = 1 << 13
 
 // NewRouter returns the router for the grids that Marshal wrote.
 func NewRouter(partitions int, data []byte) (*Router, error) {
@@ -80,6 +82,15 @@ func NewRouter(partitions int, data []byte) (*Router, error) {
 		r.copied = [2]bool{Build: r.copied[Build] || g.Columns > 1, Probe: r.copied[Probe] || g.Lines > 1}
 	}
 	return r, nil
+}
+
+// Heavy yields the classes that have a grid.
+func (r *Router) Heavy(yield func(KeyClass) bool) {
+	for _, g := range r.slots {
+		if g.Lines > 0 && !yield(g.Class) {
+			return
+		}
+	}
 }
 
 func (r *Router) find(c KeyClass) *Grid {
@@ -107,8 +118,8 @@ func (r *Router) Owners(hashes []uint64, owners, room []int32) (doubtful []int32
 
 // Owner is Owners for one hash.
 func (r *Router) Owner(hash uint64) (partition int, isSure bool) {
-	c := ClassOf(hash)
-	return pick(hash, r.partitions), r.filter[int(c>>5)%len(r.filter)]>>(c%32)&1 == 0
+	c := hash >> 32
+	return pick(hash, r.partitions), r.filter[c>>5%filterWords]>>(c%32)&1 == 0
 }
 
 // Targets are Count partitions: First, and each Step further, wrapping around.

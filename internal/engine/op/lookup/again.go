@@ -19,14 +19,19 @@ func (w *wave) recall(ctx context.Context) error {
 	}
 	w.before = last.morsel.Span
 	known, earlier := w.findIn(last)
+	const together = 256
 	rows := 0
-	for _, was := range earlier {
+	for i, was := range earlier {
+		if i%together == 0 {
+			mem.Prefetch(last.keys.Hashes, earlier[i:min(i+together, len(earlier))])
+			last.groups.Prefetch(earlier[i:min(i+together, len(earlier))])
+		}
 		hash, n := last.keys.Hashes[was], int(last.groups.Count(was))
 		w.receipts.finish(hash, lastWave)
 		w.receipts.addRows(hash, rows, n)
 		rows += n
 	}
-	w.recalled.Set(known...)
+	w.recalled = index.BitsetOf(w.distinct.Len(), known)
 	return last.groups.Match(earlier, 0, new(index.Pairs), func(p index.Pairs) error {
 		for _, place := range p.Places {
 			w.answerOf = append(w.answerOf, known[place])

@@ -9,6 +9,7 @@
 //
 //	chain.go    several lookups, through which each morsel goes in turn
 //	wave.go     a morsel's keys and their answers
+//	filter.go   ruling out keys that the set lacks, before they are numbered
 //	again.go    those that the morsel before has too
 //	stream.go   asking for one range of buckets: its owner, and others if that is late
 //	message.go  requests and replies
@@ -28,6 +29,7 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/pair"
@@ -47,6 +49,8 @@ type Config struct {
 	Asker   *ask.Asker
 	// Answerers is how many goroutines may answer at once.
 	Answerers int
+	// FilterBlocks is as in plan.Sizes, or zero for another set than the step's own.
+	FilterBlocks int
 	// Newcomer says that the rank has come late. Others can then get a bucket each sooner than it gets all of its own.
 	Newcomer bool
 	Mark     func(plan.Mark)
@@ -58,6 +62,7 @@ type Wave struct {
 	Matcher *pair.Matcher
 	Found   plan.Sketch
 	// Keys are its distinct ones, which are not changed afterwards. Asked is as in a plan.Morsel, if match flags are needed.
+	// A filter leaves neither, since it may pass other keys at another rank.
 	Keys  *key.Keys
 	Asked uint64
 	// Weights is nil unless it gives many more rows than it has.
@@ -86,6 +91,8 @@ type Lookup struct {
 	alone  bool
 	report func(split.Span, Wave)
 
+	filter    index.Filter // nil unless there are FilterBlocks, and until the first wave
+	parts     ownParts
 	answerers chan *answerer
 	hearing   *hearing
 }
@@ -113,7 +120,7 @@ func New(ctx context.Context, c Config) *Lookup {
 		Config: c, ctx: ctx, answerers: make(chan *answerer, c.Answerers),
 		page: min(max(2*c.Sizes.Pending/len(layout.Ranges), smallestPage), mostMessages*c.Sizes.Message),
 	}
-	l.batch = c.newAnswers()
+	l.batch, l.parts.made = c.newAnswers(), map[split.BucketSpan][]byte{}
 	for range c.Answerers {
 		l.answerers <- &answerer{batch: c.newAnswers()}
 	}
@@ -145,6 +152,9 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows,
 			l.last, err = nil, &Error{l.Plan.Set, err}
 		}
 	}()
+	if err := l.fetchFilter(ctx); err != nil {
+		return nil, err
+	}
 	w := &wave{Lookup: l, morsel: m}
 	if err := w.readKeys(ctx, in); err != nil {
 		return nil, err
@@ -169,14 +179,12 @@ func (l *Lookup) Apply(ctx context.Context, m op.Morsel, in op.Rows) (_ op.Rows,
 
 // record has the keys of a wave that is answered, against which the match flags are checked.
 func (w *wave) record() Wave {
-	r := Wave{Matcher: w.Matcher.Anew(), Keys: new(w.keys), Weights: w.weigh()}
-	for number, hash := range w.keys.Hashes {
-		if w.found.Has(int32(number)) {
-			r.Found.Add(hash)
-		}
+	r := Wave{Matcher: w.Matcher.Anew(), Weights: w.weigh()}
+	for number := range w.found.Each(len(w.keys.Hashes)) {
+		r.Found.Add(w.keys.Hashes[number])
 	}
-	if w.flags {
-		r.Asked = w.keys.Sum()
+	if w.flags && w.filter == nil {
+		r.Keys, r.Asked = new(w.keys), w.keys.Sum()
 	}
 	return r
 }
@@ -185,12 +193,18 @@ func (w *wave) record() Wave {
 // maker, so the more ranks there are, the longer it pays to wait. See journal/the-tail-of-a-thousand.md.
 const gracePerRank = 2 * time.Millisecond
 
-func (l *Lookup) ask(ctx context.Context, streams []*stream) error {
-	l.waves++
-	siblings := l.Asker.Group("answers", len(streams))
-	if l.waves == 1 && l.Buckets.Filling != nil {
-		siblings.Grace = gracePerRank * time.Duration(l.Asker.Ranks())
+// siblings begins a group of so many requests to the owners.
+func (l *Lookup) siblings(work string, requests int) *ask.Group {
+	g := l.Asker.Group(work, requests)
+	if l.waves == 0 && l.Buckets.Filling != nil {
+		g.Grace = gracePerRank * time.Duration(l.Asker.Ranks())
 	}
+	return g
+}
+
+func (l *Lookup) ask(ctx context.Context, streams []*stream) error {
+	siblings := l.siblings("answers", len(streams))
+	l.waves++
 	running, ctx := errgroup.WithContext(ctx)
 	if l.merges(streams) {
 		running.Go(func() error { return l.askMerged(ctx, running, siblings, streams) })

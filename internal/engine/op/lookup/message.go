@@ -30,8 +30,8 @@ type header struct {
 	Sum uint32
 	// The first Asked keys want an answer, of about Limit bytes at most. The others only set their match flags.
 	Asked, Limit uint32
-	// Insists says that no other server has room.
-	Insists bool
+	// Insists says that no other server has room. ForFilter asks for the buckets' part of the filter, in place of a frame.
+	Insists, ForFilter bool
 }
 
 func folded(sum uint64) uint32 { return uint32(sum>>32 ^ sum) }
@@ -61,7 +61,7 @@ func readFields[T uint16 | int32 | uint32 | status](in *mem.Cursor, fields ...*T
 
 func (q *request) marshal() ([]byte, error) {
 	head := append(make([]byte, 0, 64), ask.Lookup)
-	head = appendFields(head, uint32(q.Link), q.From, q.To, q.Total, q.Offset, q.End, q.Sum, q.Asked, q.Limit, uint32(mem.Bit(q.Insists)), uint32(len(q.skips)))
+	head = appendFields(head, uint32(q.Link), q.From, q.To, q.Total, q.Offset, q.End, q.Sum, q.Asked, q.Limit, uint32(mem.Bit(q.Insists)|mem.Bit(q.ForFilter)<<1), uint32(len(q.skips)))
 	for _, s := range [...]split.Span{q.Morsel, q.Before} {
 		head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(s.From)), uint64(s.Rows()))
 	}
@@ -75,9 +75,9 @@ func (q *request) marshal() ([]byte, error) {
 // unmarshal reads a request without its first byte.
 func (q *request) unmarshal(data []byte) error {
 	in := &mem.Cursor{Rest: data}
-	var insists, skips uint32
+	var flags, skips uint32
 	readFields(in, &q.Link)
-	readFields(in, &q.From, &q.To, &q.Total, &q.Offset, &q.End, &q.Sum, &q.Asked, &q.Limit, &insists, &skips)
+	readFields(in, &q.From, &q.To, &q.Total, &q.Offset, &q.End, &q.Sum, &q.Asked, &q.Limit, &flags, &skips)
 	for _, s := range [...]*split.Span{&q.Morsel, &q.Before} {
 		s.From = in.Number()
 		s.To = s.From + in.Number()
@@ -85,7 +85,7 @@ func (q *request) unmarshal(data []byte) error {
 	if int(skips) > len(data) {
 		return errMalformed
 	}
-	q.Insists, q.skips = insists != 0, make([]skip, skips)
+	q.Insists, q.ForFilter, q.skips = flags&1 != 0, flags&2 != 0, make([]skip, skips)
 	for i := range q.skips {
 		readFields(in, &q.skips[i].Place, &q.skips[i].Rows)
 	}

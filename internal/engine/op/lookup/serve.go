@@ -45,6 +45,9 @@ func (l *Lookup) answer(ctx context.Context, from int, q *request, yield func(re
 		return nil
 	case err != nil:
 		return err
+	case q.ForFilter:
+		yield(reply{frame: l.partOf(t, q.buckets())})
+		return nil
 	}
 	var a *answerer
 	select {

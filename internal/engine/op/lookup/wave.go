@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"lockstep"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/huge"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/memory"
@@ -61,14 +63,25 @@ func (w *wave) readKeys(ctx context.Context, in op.Rows) error {
 	distinct := index.NewSet(min(rows, w.Sizes.Distinct+w.Sizes.Distinct/8))
 	w.keyOf = huge.Make[int32](0, rows)
 	var keys key.Keys
+	var passing, theirs []int32
 	err := in.Read(ctx, op.Want{Fields: w.Plan.Key}, op.Consumer{Take: func(b op.Batch) error {
 		b.Keys(format, &keys)
-		w.keyOf = distinct.Add(w.keyOf, &keys)
-		numbers := w.keyOf[len(w.keyOf)-b.Rows():]
+		numbers := mem.Extend(&w.keyOf, b.Rows())
+		if w.filter == nil {
+			theirs = distinct.Add(numbers[:0], &keys)
+		} else {
+			passing = w.filter.Passing(passing, &keys)
+			keys.Keep(passing)
+			theirs = distinct.Add(theirs[:0], &keys)
+			mem.Fill(mem.Bytes(numbers), 0xff) // None
+			for i, row := range passing {
+				numbers[row] = theirs[i]
+			}
+		}
 		for _, row := range keys.Rejected {
 			numbers[row] = pair.Rejected
 		}
-		if !areNumbered(&keys, numbers, distinct.Keys.Hashes) {
+		if !areNumbered(&keys, theirs, distinct.Keys.Hashes) {
 			return lockstep.Fatal(errOtherKeys)
 		}
 		return w.hold(ctx, distinct.Size())
@@ -185,5 +198,5 @@ func (w *wave) group() error {
 	if w.answerOf, w.found = nil, w.groups.NotEmpty(distinct); w.needsRows() {
 		w.answers.Groups = w.groups
 	}
-	return w.prove()
+	return cmp.Or(w.prove(), w.proveFilter())
 }

@@ -24,18 +24,20 @@ func (m *Matcher) Answered(in op.Rows, keyOf []int32, found index.Bitset, p *Par
 	var d decider
 	count := Count{Taken: int64(len(keyOf))}
 	a := &answered{matcher: m, in: in, keyOf: keyOf, partners: d.use(&m.lookup, p)}
-	for row, number := range keyOf {
-		if number == Rejected {
-			keyOf[row] = index.None
-			count.Rejected++
-		} else {
-			keyOf[row] = d.decide(number, found.Has(number))
-		}
-	}
 	if m.lookup.Pairs && p.Groups.AreSingle() { // The groups are in the cache now, and will not be when the rows are read.
-		a.partners = &Partners{Rows: p.Rows, Widest: p.Widest, Groups: p.Groups.ByRow(keyOf, p.Rows.Rows())}
+		if d[0].other != index.None {
+			d[0].other = p.paddingRow()
+		}
+		a.partners, found = &Partners{Rows: p.Rows, Widest: p.Widest, Groups: p.Groups.ByRow(keyOf, p.Rows.Rows())}, nil
 	}
+	count.Rejected = d.decideAll(keyOf, found)
 	m.add(count, &d)
+	a.all = sync.OnceValue(func() int64 {
+		if !a.partners.Groups.AreSingle() {
+			return a.sum(keyOf)
+		}
+		return d.kept()
+	})
 	a.marks = sync.OnceValue(a.mark)
 	return a
 }
@@ -46,6 +48,7 @@ type answered struct {
 	keyOf    []int32 // by row, the key to match it with
 	partners *Partners
 	marks    func() []int64
+	all      func() int64 // the rows that it gives
 }
 
 func (a *answered) Schema() *columnar.Schema { return a.matcher.schema }
@@ -80,7 +83,7 @@ func (a *answered) Read(ctx context.Context, want op.Want, to ...op.Consumer) er
 	if err := a.in.Read(ctx, ours, consumers...); err != nil {
 		return err
 	}
-	return given.expect(a.sum(a.keyOf), &want)
+	return given.expect(a.all(), &want)
 }
 
 // A tally counts the rows of a reading that follows that of the keys. Behind a filter, nothing else knows how many there must be.

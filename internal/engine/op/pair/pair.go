@@ -113,6 +113,30 @@ func (d *decider) decide(number int32, hasPartner bool) int32 {
 	return number&v.own | v.other
 }
 
+// decideAll is decide for each of some numbers, which it replaces. Those have a partner that found flags, or without that all
+// that are not negative. It returns how many are Rejected.
+func (d *decider) decideAll(numbers []int32, found index.Bitset) (rejected int64) {
+	own, with, without, matched := d[1].own, d[1].other, d[0].other, int64(0)
+	for i, number := range numbers {
+		isRejected, has := -int32(mem.Bit(number == Rejected)), ^number>>31
+		if found != nil {
+			has = -int32(mem.Bit(found.Has(number | isRejected)))
+		}
+		numbers[i] = (number&own|with)&has | without&^has | isRejected
+		matched, rejected = matched-int64(has), rejected-int64(isRejected)
+	}
+	d[0].rows, d[1].rows = d[0].rows+int64(len(numbers))-matched-rejected, d[1].rows+matched
+	return rejected
+}
+
+// kept returns how many rows have been given a key.
+func (d *decider) kept() (rows int64) {
+	for _, v := range d {
+		rows += v.rows * int64(mem.Bit(v.other != index.None))
+	}
+	return rows
+}
+
 // countAll counts some rows, of which the matched ones have a partner. It leaves out the copies. All are in order.
 func (d *decider) countAll(rows, matched, copies []int32) {
 	d[0].rows += int64(len(rows) - len(matched))
