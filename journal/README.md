@@ -174,6 +174,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [copied-chunks](copied-chunks.md): pages that pass through whole were not encoded again, and why that was deleted.
 - [cheap-pages](cheap-pages.md): the CPU of reading, gathering and writing pages, change by change.
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
+- [absent-keys](absent-keys.md): a Bloom filter from the owners, when few rows match, and why bursts of prefetches fail.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
 - [recut-chunks](recut-chunks.md): a page that many ranks want is read by a few, and written again in small parts.
 - [large-pages](large-pages.md): a page of many megabytes is expanded as it is read, and Snappy is cut where its encoders cut it.

@@ -37,7 +37,7 @@ func (f Filter) Open() { mem.Fill(mem.Bytes(f), 0xff) }
 func (f Filter) Has(hash uint64) bool { return bitsOf(hash)&^f[BlockOf(hash, len(f))] == 0 }
 
 // Passing returns, in the memory of rows, those whose keys are not Null and may have been added.
-// One in 256 of the others is among them, so that whoever looks those up would notice a wrong filter.
+// One in 64 of the others is among them, so that whoever looks those up would notice a wrong filter.
 func (f Filter) Passing(rows []int32, keys *key.Keys) []int32 {
 	// A processor has about so many misses under way, and drops any further prefetch.
 	const step = 64
@@ -56,7 +56,7 @@ func (f Filter) Passing(rows []int32, keys *key.Keys) []int32 {
 		nulls := keys.Null[first:end]
 		for i, hash := range all[first:end] {
 			passing[n] = int32(first + i)
-			n += (bit(bitsOf(hash)&^blocks[i%step] == 0) | bit(uint8(hash) == 0)) &^ bit(nulls[i])
+			n += (bit(bitsOf(hash)&^blocks[i%step] == 0) | bit(hash%64 == 0)) &^ bit(nulls[i])
 		}
 	}
 	return passing[:n]

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/bucket"
+	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/memory"
 	"lockstep/internal/engine/op"
@@ -83,6 +85,9 @@ type trial struct {
 	room      int64
 	// flagless says that no bucket keeps match flags, so owners do not compare the keys that they hear.
 	flagless bool
+	// filterBlocks is as in the Config. With filter, no rank has to get one, so that no part of it can be late.
+	filterBlocks int
+	filter       index.Filter
 	// columns is the width of the grid, if small requests are to be merged.
 	columns int
 	// These, if not nil, are applied to every message on its way.
@@ -156,10 +161,11 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	l := New(ctx, Config{
 		Plan: p, Work: &plan.Work{Rows: int64(ranks * waves)}, Sizes: &task.Sizes,
 		Format:  x.set.Format,
-		Matcher: matcher, Buckets: buckets, Asker: ask.New(r), Answerers: 2, Mark: func(plan.Mark) {},
+		Matcher: matcher, Buckets: buckets, Asker: ask.New(r), Answerers: 2, FilterBlocks: x.filterBlocks, Mark: func(plan.Mark) {},
 	})
 	l.Asker.Columns = x.columns
 	l.Begin(false, func(split.Span, Wave) {})
+	l.filter = x.filter
 	silence := x.asking.Wait
 	if x.heirsDecline {
 		silence = sync.OnceFunc(func() { time.Sleep(3 * ask.Patience) })
@@ -183,6 +189,9 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 	err = cmp.Or(err, x.lookUp(ctx, l, keys))
 	if x.asking.Done(); err != nil {
 		return lockstep.Fatal(err)
+	}
+	if x.filterBlocks > 0 && slices.Min(l.filter) == math.MaxUint64 { // No owner is late before another has answered.
+		return lockstep.Fatal(errors.New("the filter rules nothing out"))
 	}
 	for _, c := range l.Asker.Copies() {
 		x.secondsWon.Add(int64(c.Won))
@@ -269,6 +278,8 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 		"without pairs":       {answersBeforeLate: 1},
 		"without flags":       {pairs: true, answersBeforeLate: 20, firstWave: 100, flagless: true},
 		"merged requests":     {pairs: true, answersBeforeLate: 20, firstWave: 40, flagless: true, columns: 2},
+		"behind a filter":     {pairs: true, answersBeforeLate: 20, firstWave: 100, filterBlocks: 16},
+		"before its filter":   {pairs: true, firstWave: 100, filterBlocks: 16},
 		"heirs out of room":   {pairs: true, answersBeforeLate: 20, heirsDecline: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -282,6 +293,25 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 				t.Errorf("%d rows have their flag, of %d. Second servers won %d times", x.matched.Load(), matched, x.secondsWon.Load())
 			}
 		})
+	}
+}
+
+func TestKeysThatAFilterRulesOutAreNotAskedFor(t *testing.T) {
+	x, present := &trial{pairs: true, heirsDecline: true, answersBeforeLate: 1 << 40}, int64(ranks+setKeys/2-1)
+	x.fill()
+	var keys key.Keys
+	set := index.NewSet(setKeys)
+	for k := range int64(setKeys) {
+		x.set.Format.Read(batchOf([]int64{k}, partnersOf), &keys)
+		set.Add(nil, &keys)
+	}
+	x.filter = set.Part(0, setKeys, setKeys)
+	x.asking.Add(ranks)
+	if _, err := locksteptest.Run(t, lockstep.Program{Name: "lookup", Step: x.step}, locksteptest.Options{Ranks: ranks}).Wait(); err != nil {
+		t.Fatal(err)
+	}
+	if absent := x.askedFor.Load() - present; absent > 2 {
+		t.Errorf("%d of the 50 absent keys were asked for", absent)
 	}
 }
 

@@ -56,6 +56,7 @@ func TestAWaveJoinsNoRowUnlessEachKeyGotItsOwnAnswerOnce(t *testing.T) {
 				r.Done--
 			}
 		}}, errNotOnce},
+		"the filter is empty": {&trial{filter: make([]uint64, 1)}, errFiltered},
 		"a page begins a row late": {&trial{pairs: true, changeRequest: func(q *request) {
 			if len(q.skips) > 0 && q.skips[0].Rows > 3 {
 				q.skips[0].Rows++

@@ -1,0 +1,48 @@
+package engine_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/plan"
+	"lockstep/join"
+)
+
+func TestALookupHasAFilterOnlyIfFewRowsMatchAndTheSetIsSmall(t *testing.T) {
+	const rows = 60_000
+	for name, c := range map[string]struct {
+		keys, held int
+		filters    bool
+	}{"few match": {1 << 30, 3000, true}, "all match": {rows / 2, rows / 2, false}, "few keys": {1000, 10, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			x := trial{left: rowsOf(rows, sometimes(1000, 7, below(c.keys))), right: rowsOf(c.held, unique), args: join.Args{Plan: join.PlanLookup}}
+			x.options.Ranks = 2
+			var filters atomic.Bool
+			x.check(t, x.start(t, altered(func(o *plan.Task) { filters.CompareAndSwap(false, o.Sizes.FilterBlocks > 0) })))
+			if filters.Load() != c.filters {
+				t.Errorf("it has a filter: %t", filters.Load())
+			}
+		})
+	}
+}
+
+func TestEveryKindIsExactBehindAFilterAlsoOnAnyGrid(t *testing.T) {
+	large, small := overlapping()
+	largeTexts, smallTexts := large, small
+	largeTexts.kind, smallTexts.kind = columnar.String, columnar.String
+	for _, how := range append([]join.Kind{join.Inner}, kinds...) {
+		for _, c := range []trial{{name: "numbers", left: small, right: large}, {name: "strings on grids", left: largeTexts, right: smallTexts}} {
+			t.Run(string(how)+" of "+c.name, func(t *testing.T) {
+				t.Parallel()
+				c.args.How, c.args.Plan, c.options.Ranks = how, join.PlanLookup, 3
+				c.check(t, c.start(t, altered(func(o *plan.Task) {
+					if o.Sizes.FilterBlocks = 30; c.left.kind == columnar.String {
+						randomGrids(t, c)(o)
+					}
+				})))
+			})
+		}
+	}
+}
