@@ -4,7 +4,7 @@
 //
 //	Open, File.Read   a range of a file's rows -> batches
 //	Union, File.View  the same, in the schema of a table of files that differ
-//	File.WriteRecut   a large chunk -> small parts that are read in its place
+//	File.WriteRecuts  a large chunk -> small parts that are read in its place
 //	Writer            batches -> a file
 //
 // A Reader's fetcher gets the bytes, a pageStream cuts one column's into pages, and

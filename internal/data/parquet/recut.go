@@ -22,7 +22,7 @@ import (
 )
 
 // RecutPart is about the bytes of one part.
-const RecutPart = 128 << 10
+const RecutPart = 32 << 10
 
 // A ChunkID names a chunk of a file, by its leaf and its bytes.
 type ChunkID struct {
@@ -70,51 +70,66 @@ type Stretch struct {
 	Start, Stop float64
 }
 
-// A Recut has the rows of a chunk from FirstRow to EndRow, and says where in its bytes the index is.
+// A Recut has a stretch, which is the rows of its chunk from FirstRow to EndRow. It says where in its bytes the index is.
 type Recut struct {
-	ChunkID
+	Stretch
 	FirstRow, EndRow int64
 	IndexAt, End     int64
 }
 
-// WriteRecut writes the recut of a stretch of f, with the rows that are deleted too.
-func (f *File) WriteRecut(ctx context.Context, s Stretch, out io.Writer, o ReadOptions, codec Codec) (Recut, error) {
+// A RecutWriter takes the bytes of one recut after another.
+type RecutWriter interface {
+	io.Writer
+	// IsFull reports whether the present one should end, and End says that it has.
+	IsFull() bool
+	End(Recut) error
+}
+
+// WriteRecuts writes those of a stretch of f in order, with the rows that are deleted too. After an error, the ones that have ended are good.
+func (f *File) WriteRecuts(ctx context.Context, s Stretch, out RecutWriter, o ReadOptions, codec Codec) error {
 	f, id := f.whole(), s.ChunkID
 	at := slices.IndexFunc(f.Groups, func(g Group) bool { return g.chunkID(id.Leaf) == id })
 	if at < 0 {
-		return Recut{}, f.explain(errors.New("it has no such chunk"))
+		return f.explain(errors.New("it has no such chunk"))
 	}
 	g, schema := &f.Groups[at], &columnar.Schema{Leaves: f.Schema.Leaves[id.Leaf : id.Leaf+1]}
 	w, err := NewBareWriter(out, schema, WriteOptions{Codec: codec, GroupBytes: RecutPart})
 	if err != nil {
-		return Recut{}, err
+		return err
 	}
-	index, parts := mem.AppendNumbers(nil, int64(w.codec)), w.NewRowGroupWriter()
+	first, end := int64(s.Start*float64(g.Rows)), int64(s.Stop*float64(g.Rows))
+	open, index, parts := Recut{Stretch: s, FirstRow: first, EndRow: first}, []byte(nil), w.NewRowGroupWriter()
 	var rows, bytes int64
 	parts.Deliver = func(put func(*Writer) error) error {
 		err := put(w)
 		allRows, allBytes := w.Written()
-		index, rows, bytes = mem.AppendNumbers(index, allRows-rows, allBytes-bytes), allRows, allBytes
-		return err
+		index, open.EndRow, open.IndexAt = mem.AppendNumbers(index, allRows-rows, allBytes-bytes), first+allRows, open.IndexAt+allBytes-bytes
+		if rows, bytes = allRows, allBytes; err != nil || open.EndRow < end && !out.IsFull() {
+			return err
+		}
+		ended, tail := open, append(mem.AppendNumbers(nil, int64(w.codec)), index...)
+		if ended.End = ended.IndexAt + int64(len(tail)); ended.EndRow < end {
+			ended.Stop = (float64(ended.EndRow) + 0.5) / float64(g.Rows) // which no rounding takes for another row
+		}
+		open.Start, open.FirstRow, open.IndexAt, index = ended.Stop, ended.EndRow, 0, nil
+		if _, err := out.Write(tail); err != nil {
+			return err
+		}
+		return out.End(ended)
 	}
 	o.Encoded, o.exact = true, true
-	first, end := int64(s.Start*float64(g.Rows)), int64(s.Stop*float64(g.Rows))
 	r, b := f.read(ctx, g.First+first, g.First+end, []int{id.Leaf}, o), columnar.NewBatch(schema)
 	defer r.Close()
 	for r.row < r.fetcher.to { // The levels stay as they are stored, since only all columns together can be settled.
 		b.Reset()
 		if err := r.fill(b); err != nil {
-			return Recut{}, f.explain(err)
+			return f.explain(err)
 		}
 		if err := parts.Write(b); err != nil {
-			return Recut{}, err
+			return err
 		}
 	}
-	if err := parts.Close(); err != nil {
-		return Recut{}, err
-	}
-	_, err = out.Write(index)
-	return Recut{id, first, end, bytes, bytes + int64(len(index))}, err
+	return parts.Close()
 }
 
 // A recut is one that a File reads in place of some rows of a chunk.

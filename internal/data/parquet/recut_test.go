@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -9,6 +10,21 @@ import (
 
 	ct "lockstep/internal/data/columnar/columnartest"
 )
+
+var errEnough = errors.New("enough")
+
+// A firstRecut is a RecutWriter that takes a few parts.
+type firstRecut struct {
+	bytes.Buffer
+	recut Recut
+}
+
+func (w *firstRecut) IsFull() bool { return w.Len() > 20*RecutPart }
+
+func (w *firstRecut) End(r Recut) error {
+	w.recut = r
+	return errEnough
+}
 
 // withRecuts returns f with the recuts of the chosen stretches, and their stores.
 func withRecuts(t *testing.T, f *File, codec Codec, choose func() bool) (_ *File, stores []*memoryStore) {
@@ -19,11 +35,17 @@ func withRecuts(t *testing.T, f *File, codec Codec, choose func() bool) (_ *File
 				if !choose() {
 					continue
 				}
-				var out bytes.Buffer
-				r, err := f.WriteRecut(t.Context(), Stretch{g.chunkID(leaf), s[0], s[1]}, &out, ReadOptions{}, codec)
-				ct.Check(t, err)
-				stores = append(stores, &memoryStore{data: out.Bytes()})
-				with = with.WithRecut(r, stores[len(stores)-1])
+				// Each is given up after its first recut, and begun again from there.
+				for rest := (Stretch{g.chunkID(leaf), s[0], s[1]}); rest.Start < rest.Stop; {
+					var out firstRecut
+					if err := f.WriteRecuts(t.Context(), rest, &out, ReadOptions{}, codec); err == nil {
+						break // It has no rows.
+					} else if !errors.Is(err, errEnough) {
+						t.Fatal(err)
+					}
+					stores = append(stores, &memoryStore{data: out.Bytes()})
+					with, rest.Start = with.WithRecut(out.recut, stores[len(stores)-1]), out.recut.Stop
+				}
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package table
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +16,8 @@ type Chunk struct {
 	parquet.ChunkID
 	File  listing.File
 	Group int
+	// GroupBytes is what the table reads of that.
+	GroupBytes int64
 	// Least is about how many of its bytes it may take to read any one row.
 	Least int64
 
@@ -24,9 +25,8 @@ type Chunk struct {
 	group *parquet.Group
 }
 
-// Chunks returns those of at least some bytes, in the row groups of at least some rows. Each Least is all of its chunk, until Measure.
-func (t *Table) Chunks(ctx context.Context, leastBytes, leastRows int64) (chunks []Chunk, _ error) {
-	isLarge := func(g parquet.Group) bool { return g.Rows >= leastRows && g.Bytes >= leastBytes }
+// Chunks returns those of at least some bytes, in the row groups that are large. Each Least is all of its chunk, until Measure.
+func (t *Table) Chunks(ctx context.Context, leastBytes int64, isLarge func(parquet.Group) bool) (chunks []Chunk, _ error) {
 	if t.IsText() || t.Sketched || !slices.ContainsFunc(t.Files, func(f DataFile) bool { return slices.ContainsFunc(f.Groups, isLarge) }) {
 		return nil, nil
 	}
@@ -38,7 +38,7 @@ func (t *Table) Chunks(ctx context.Context, leastBytes, leastRows int64) (chunks
 			}
 			for _, id := range v.Chunks(&g) {
 				if id.Bytes() >= leastBytes {
-					chunks = append(chunks, Chunk{id, listing.File{URL: f.URL, Size: f.Size, Version: f.Version, Pin: f.Pin}, number, id.Bytes(), f.footer, &f.Groups[i]})
+					chunks = append(chunks, Chunk{id, listing.File{URL: f.URL, Size: f.Size, Version: f.Version, Pin: f.Pin}, number, g.Bytes, id.Bytes(), f.footer, &f.Groups[i]})
 				}
 			}
 		}
@@ -72,11 +72,11 @@ func Measure(ctx context.Context, chunks []Chunk) error {
 	return err
 }
 
-// WriteRecut is parquet.File.WriteRecut for a listed file.
-func WriteRecut(ctx context.Context, f listing.File, s parquet.Stretch, out io.Writer, o parquet.ReadOptions, codec parquet.Codec) (parquet.Recut, error) {
-	footer, err := new(Opener).footer(ctx, f)
+// WriteRecuts is parquet.File.WriteRecuts for a listed file.
+func (o *Opener) WriteRecuts(ctx context.Context, f listing.File, s parquet.Stretch, out parquet.RecutWriter, options parquet.ReadOptions, codec parquet.Codec) error {
+	footer, err := o.footer(ctx, f)
 	if err != nil {
-		return parquet.Recut{}, err
+		return err
 	}
-	return footer.WriteRecut(ctx, s, out, o, codec)
+	return footer.WriteRecuts(ctx, s, out, options, codec)
 }

@@ -29,7 +29,7 @@ type Result struct {
 	Marks [Marks]time.Duration `json:",omitzero"`
 	// SecondCopies are the work that it has asked for twice: at most MostSecondCopies lines.
 	SecondCopies []SecondCopy `json:",omitempty"`
-	// Recut has the file of each Uncut that it has done, with the result as its Recuts.
+	// Recut has what it has written of its Uncuts: each as the only Recuts of a file.
 	Recut []listing.File `json:",omitempty"`
 	// Deals counts those that it was given.
 	Deals int `json:",omitempty"`

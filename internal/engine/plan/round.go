@@ -124,16 +124,13 @@ type Share struct {
 	Uncut []Uncut `json:",omitempty"`
 }
 
-// An Uncut is a stretch of which a rank should write the parquet.Recut.
+// An Uncut is a stretch that a rank should write as parquet.Recuts, each of about ObjectBytes. At Task.Takes into the round, it gives up what is left.
 type Uncut struct {
 	File listing.File
 	parquet.Stretch
-	// Skipped is about the bytes that must be fetched before its first row.
-	Skipped float64
+	// Least is about how many bytes of the chunk it may take to read any one row.
+	Least, ObjectBytes int64
 }
-
-// RecutPatience times Task.Takes into the round, a rank gives up those that are left.
-const RecutPatience = 3
 
 // A Morsel is some rows of a table, which may be none. Their numbers identify it, in every round and every kind of Work.
 type Morsel struct {

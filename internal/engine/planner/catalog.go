@@ -23,6 +23,8 @@ type catalog struct {
 
 	sums   *split.Offsets
 	recuts map[string][]listing.Recut // the job's
+	// isPart says, by group, that it is a part of a row group, and has the offsets of the whole. It is nil if there are no recuts.
+	isPart []bool
 }
 
 func (c *catalog) offsets() *split.Offsets {
@@ -53,13 +55,13 @@ func (c *catalog) piecesFor(memory int64, spans ...split.Span) (pieces []plan.Pi
 }
 
 // fetches returns some rows of a file as one piece with its bytes. A row group at either end
-// becomes a piece without bytes if fetching it would waste more than so many.
+// becomes a piece without bytes if fetching it would waste more than so many. So does a part of one.
 func (c *catalog) fetches(file plan.Piece, rows split.Span, waste int64) (pieces []plan.Piece) {
 	for rows.Rows() > 0 {
 		i, group := c.offsets().Group(rows.From)
 		piece := file
 		piece.Span = split.Span{From: rows.From, To: min(rows.To, group.To)}
-		if bytes := c.Ends[i] - c.Starts[i]; float64(bytes)*(1-float64(piece.Rows())/float64(group.Rows())) <= float64(waste) {
+		if bytes := c.Ends[i] - c.Starts[i]; (c.isPart == nil || !c.isPart[i]) && float64(bytes)*(1-float64(piece.Rows())/float64(group.Rows())) <= float64(waste) {
 			piece.Offset, piece.Bytes = c.Starts[i], max(bytes, 0)
 		}
 		if n := len(pieces) - 1; n >= 0 && piece.Bytes > 0 && pieces[n].Bytes > 0 && pieces[n].Offset+pieces[n].Bytes == piece.Offset {

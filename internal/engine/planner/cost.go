@@ -283,7 +283,10 @@ func (p *step) inWaves(w work) work {
 	table, share := &p.tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Sides[skew.Probe].Rows, 1))
 	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
 	if w.phase == probing { // What a worker has not sealed when its life ends is lost.
-		const wavesInALife = 4
+		wavesInALife := 4.0
+		if p.spec.Spool != nil { // whose seals need no part of 5 MiB
+			wavesInALife = 8
+		}
 		w.waves = max(w.waves, int(min(math.Round(wavesInALife*p.Pace.Slowdown*p.workSeconds(w)/p.aim(w.phase)), groups)))
 	}
 	if p.wantsSmallWaves() {

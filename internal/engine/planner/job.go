@@ -9,7 +9,7 @@
 //	operand.go   chooses the table that a join holds
 //	begin.go     checks a query, and expect.go refuses one that would run away
 //	table.go     what is known of a table or a spool
-//	recut.go     has chunks that many ranks would each fetch written again in small parts
+//	recut.go     has chunks that many ranks would each fetch, or no life could, written again in small parts
 //	job.go       plans each round, and says when the job is done
 //	steps.go     begins a step, and ends it or gives it up
 //	forecast.go  the steps that are yet to come

@@ -16,7 +16,7 @@ const (
 	probing                // write the matches of some probe rows, and catch up with what was left
 	finishing              // only if nothing matched: write one file with no rows
 	undoing                // at any time: nothing, and then the step begins again or is given up. See passes.go
-	recutting              // only as a job's first round: see recut.go
+	recutting              // only as a job's first rounds: see recut.go
 )
 
 func (p phase) String() string {

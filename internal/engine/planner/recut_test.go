@@ -26,7 +26,7 @@ func TestStretchesCoverEachChunkAndFetchItOnlyAFewTimes(t *testing.T) {
 			if u.Start != covered[u.Leaf] || u.Stop <= u.Start {
 				t.Fatalf("%+v follows %v", u.Stretch, covered[u.Leaf])
 			}
-			covered[u.Leaf], fetched[u.Leaf] = u.Stop, fetched[u.Leaf]+u.Stop-u.Start+u.Skipped/float64(u.Bytes())
+			covered[u.Leaf], fetched[u.Leaf] = u.Stop, fetched[u.Leaf]+u.Stop-u.Start+skipped(u)/float64(u.Bytes())
 		}
 		if slices.Min(covered) != 1 || slices.Max(covered) != 1 || slices.Max(fetched) > 5 {
 			t.Fatalf("%d ranks cover %v, and fetch %v", ranks, covered, fetched)

@@ -81,7 +81,11 @@ func (o *output) count(b op.Batch) {
 func (o *output) sealIfCheap(note plan.Seal) {
 	switch sink := o.files.(type) {
 	case *spool.Sink:
-		sink.Flush() // A wave's row groups end together, so a part that is not full would wait for all of the next.
+		if sink.CanSeal() {
+			sink.Seal(o.saying(note))
+		} else {
+			sink.Flush() // A wave's row groups end together, so a part that is not full would wait for all of the next.
+		}
 	case *write.Sink:
 		if note.Made, note.Written = o.made.Load(), sink.Rows(); sink.CanSeal() {
 			sink.Seal(encode(note))
@@ -89,21 +93,25 @@ func (o *output) sealIfCheap(note plan.Seal) {
 	}
 }
 
+// saying returns what sends a spool's seal as it is now, whatever later morsels add to the note.
+func (o *output) saying(note plan.Seal) func(spool.Prefix) {
+	note.Units, note.Matched = slices.Clone(note.Units), slices.Clone(note.Matched)
+	note.Made, note.Bulky = o.made.Load(), o.bulky.Load()
+	return func(p spool.Prefix) {
+		note.Written, note.Where = p.Rows, p.Where
+		o.rankRound.say(note)
+	}
+}
+
 // end seals all rows. The channel is for await.
 func (o *output) end(note plan.Seal) <-chan error {
 	o.rankRound.mark(plan.MarkMatched)
-	note.Made = o.made.Load()
 	if sink, ok := o.files.(*write.Sink); ok {
-		note.Written = sink.Rows()
+		note.Made, note.Written = o.made.Load(), sink.Rows()
 		return sink.End(encode(note))
 	}
-	sink, sent := o.files.(*spool.Sink), make(chan error, 1)
-	var err error
-	if note.Written, err = sink.Commit(); err == nil {
-		note.Where, note.Bulky = sink.Where(), o.bulky.Load()
-		o.rankRound.say(note)
-	}
-	sent <- err
+	sent := make(chan error, 1)
+	sent <- o.files.(*spool.Sink).End(o.saying(note))
 	return sent
 }
 

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockstep"
 	"lockstep/internal/data/listing"
@@ -13,46 +16,72 @@ import (
 	"lockstep/store"
 )
 
-// recut writes the share's stretches again in small parts. It leaves out any that it cannot read, since whoever
-// needs its rows will say why, and those that take too long, since all other ranks wait.
+// recut writes the share's stretches again in small parts, until the round's time is up. It leaves out any that it cannot
+// read, since whoever needs its rows will say why.
 func (s *rankRound) recut(ctx context.Context) error {
-	patient, cancel := context.WithTimeout(ctx, plan.RecutPatience*s.Takes-s.round.Elapsed())
+	const sentAtOnce = 2 // More would all arrive at the end.
+	patient, cancel := context.WithTimeout(ctx, s.Takes-s.round.Elapsed())
 	defer cancel()
-	for _, c := range s.share.Uncut {
-		r, err := s.recutOne(patient, c)
-		_, isDamaged := errors.AsType[*parquet.CorruptError](err)
-		switch {
-		case err == nil:
-			s.result.Recut = append(s.result.Recut, listing.File{URL: c.File.URL, Version: c.File.Version, Recuts: []listing.Recut{r}})
-		case patient.Err() != nil:
-			return context.Cause(ctx)
-		case isDamaged, errors.Is(err, parquet.ErrLargePages), errors.Is(err, parquet.ErrLargeRow), errors.Is(err, parquet.ErrLargeCell):
-		case errors.Is(err, store.ErrChanged), errors.Is(err, store.ErrNotFound):
-		default:
-			return err
+	sending, reading := errgroup.WithContext(patient)
+	sending.SetLimit(sentAtOnce)
+	var err error
+	for i, files := 0, new(table.Opener); i < len(s.share.Uncut) && err == nil; i++ {
+		w := &recutWriter{rankRound: s, ctx: reading, sending: sending, Uncut: s.share.Uncut[i], out: s.round.Scratch(reading)}
+		err = files.WriteRecuts(reading, w.File, w.Stretch, w, w.options(), plan.ScratchCodec(s.Sizes.PlannedFor))
+		if w.out.Discard(); isUnreadable(err) {
+			err = nil
 		}
 	}
-	return nil
-}
-
-func (s *rankRound) recutOne(ctx context.Context, c plan.Uncut) (r listing.Recut, err error) {
-	// Nothing is sent until the first window is in, so that has a second's bytes.
-	const leastWindow, mostWindow, shareOfWindow, shareOfRow = 256 * plan.KiB, 16 * plan.MiB, 96, 32
-	memory := s.round.Memory()
-	window := max(min(cmp.Or(s.round.LinkRate(), mostWindow), mostWindow, memory/shareOfWindow), leastWindow)
-	options := parquet.ReadOptions{Window: int(window), BatchBytes: parquet.RecutPart, PageBytes: plan.PageBytes(memory, 1), RowBytes: int(memory / shareOfRow)}
-	out := s.round.Scratch(ctx)
-	defer out.Discard()
-	if r.Recut, err = table.WriteRecut(ctx, c.File, c.Stretch, flushing{out}, options, plan.ScratchCodec(s.Sizes.PlannedFor)); err == nil {
-		r.Object, err = out.Commit()
+	if err = cmp.Or(sending.Wait(), err); patient.Err() != nil {
+		return context.Cause(ctx)
 	}
-	return r, err
+	return err
 }
 
-// flushing sends a part as soon as the store would take one.
-type flushing struct{ *lockstep.ScratchWriter }
+func isUnreadable(err error) bool {
+	_, isDamaged := errors.AsType[*parquet.CorruptError](err)
+	others := []error{parquet.ErrLargePages, parquet.ErrLargeRow, parquet.ErrLargeCell, store.ErrChanged, store.ErrNotFound}
+	return isDamaged || slices.ContainsFunc(others, func(other error) bool { return errors.Is(err, other) })
+}
 
-func (f flushing) Write(p []byte) (int, error) {
-	defer f.Flush()
-	return f.ScratchWriter.Write(p)
+// A recutWriter sends each recut of a stretch as an object, while the next is read.
+type recutWriter struct {
+	*rankRound
+	plan.Uncut
+	ctx     context.Context
+	sending *errgroup.Group
+	out     *lockstep.ScratchWriter
+	bytes   int64
+}
+
+// options give a window one object's bytes, since nothing is sent until the first is in.
+func (w *recutWriter) options() parquet.ReadOptions {
+	const mostWindow, shareOfWindow, shareOfRow = 16 * plan.MiB, 96, 32
+	memory := w.round.Memory()
+	return parquet.ReadOptions{
+		Window: int(min(w.ObjectBytes, mostWindow, memory/shareOfWindow)), BatchBytes: parquet.RecutPart, PageBytes: plan.PageBytes(memory, 1), RowBytes: int(memory / shareOfRow),
+	}
+}
+
+func (w *recutWriter) Write(p []byte) (int, error) {
+	defer w.out.Flush() // A part goes as soon as the store would take one.
+	w.bytes += int64(len(p))
+	return w.out.Write(p)
+}
+
+func (w *recutWriter) IsFull() bool { return w.bytes >= w.ObjectBytes }
+
+func (w *recutWriter) End(r parquet.Recut) error {
+	out := w.out
+	w.out, w.bytes = w.round.Scratch(w.ctx), 0
+	w.sending.Go(func() error {
+		object, err := out.Commit()
+		if err == nil {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.result.Recut = append(w.result.Recut, listing.File{URL: w.File.URL, Version: w.File.Version, Recuts: []listing.Recut{{Recut: r, Object: object}}})
+		}
+		return err
+	})
+	return w.ctx.Err()
 }

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"io"
 	"sync"
 
@@ -56,7 +57,7 @@ func takeEntry(directory *mem.Cursor) entry {
 	return entry{n(), n(), Size{n(), n(), n()}, n()}
 }
 
-// objects takes a Sink's row groups. It begins a second object only if the indexes, which wait in memory, pass mostIndex bytes.
+// objects takes a Sink's row groups. An object ends at a seal, or if its indexes, which wait in memory, pass mostIndex bytes.
 type objects struct {
 	begin     func() *lockstep.ScratchWriter
 	schema    *columnar.Schema
@@ -70,9 +71,30 @@ type objects struct {
 	written        int64
 	indexBytes     int
 	sections, open []*section
-	// These are of those that are committed.
-	rows  int64
-	where []byte
+	// last is the latest that has ended, and earlier the one before. No others are still on their way.
+	earlier, last *ending
+}
+
+// A Prefix is the rows that a Sink has had up to some time. Where is for plan.Done, and nil if there are none.
+type Prefix struct {
+	Rows  int64
+	Where []byte
+}
+
+// An ending is an object on its way to the store. Once done is closed, the rest is about it and all before it.
+type ending struct {
+	done chan struct{}
+	Prefix
+	err error
+}
+
+// wait returns at once if e is nil.
+func (e *ending) wait() (Prefix, error) {
+	if e == nil {
+		return Prefix{}, nil
+	}
+	<-e.done
+	return e.Prefix, e.err
 }
 
 // A section is the rows of one part, at one position, in one object.
@@ -120,36 +142,53 @@ func (o *objects) add(part int, put func(*parquet.Writer) error) (err error) {
 		return err
 	}
 	if o.indexBytes += len(s.file.Index()) - before + extentBytes; o.indexBytes > o.mostIndex {
-		return o.commit()
+		return o.end(func(Prefix) {})
 	}
 	return nil
 }
 
-// commit ends the object that is being written, if there is one.
-func (o *objects) commit() (err error) {
-	if o.out == nil {
-		return nil
+// end sends the object that is being written, if there is one, and does not wait for it. then is called once all rows so far are durable.
+func (o *objects) end(then func(Prefix)) error {
+	if _, err := o.earlier.wait(); err != nil {
+		return err
 	}
-	var tail, directory []byte
+	l, tail, rows := o.tail()
+	out, before, e := o.out, o.last, &ending{done: make(chan struct{})}
+	o.earlier, o.last, o.out, o.written, o.indexBytes, o.sections = before, e, nil, 0, 0, nil
+	clear(o.open)
+	go func() {
+		defer close(e.done)
+		var err error
+		if out != nil {
+			_, _ = out.Write(tail) // Commit has its error too.
+			l.Scratch, err = out.Commit()
+		}
+		e.Prefix, e.err = before.wait()
+		if e.err = cmp.Or(e.err, err); e.err != nil {
+			return
+		}
+		if out != nil {
+			e.Prefix = Prefix{e.Rows + rows, l.appendTo(e.Where)}
+		}
+		then(e.Prefix)
+	}()
+	return nil
+}
+
+// tail returns that of the object that is being written, with its place and its rows.
+func (o *objects) tail() (l location, tail []byte, allRows int64) {
+	var directory []byte
 	for _, s := range o.sections {
 		index := table.SectionIndex(s.extents, s.file)
 		rows, stored := s.file.Written()
 		directory = entry{s.part, s.position, Size{rows, s.file.Size(), stored}, int64(len(index))}.appendTo(directory)
-		tail, o.rows = append(tail, index...), o.rows+rows
+		tail, allRows = append(tail, index...), allRows+rows
 	}
-	l := location{tailAt: o.written, directoryAt: o.written + int64(len(tail)), end: o.written + int64(len(tail)+len(directory))}
+	l = location{tailAt: o.written, directoryAt: o.written + int64(len(tail)), end: o.written + int64(len(tail)+len(directory))}
 	if tail = append(tail, directory...); len(tail) <= table.ShortIndex {
 		l.tail = tail
 	}
-	if _, err := o.out.Write(tail); err != nil {
-		return err
-	}
-	if l.Scratch, err = o.out.Commit(); err != nil {
-		return err
-	}
-	o.where, o.out, o.written, o.indexBytes, o.sections = l.appendTo(o.where), nil, 0, 0, nil
-	clear(o.open)
-	return nil
+	return l, tail, allRows
 }
 
 // An encoder makes row groups for one part at a time.

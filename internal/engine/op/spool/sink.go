@@ -1,11 +1,13 @@
 // Package spool passes rows from one step of a query to later ones, through the store.
 //
-// A rank writes one scratch object, however many parts the spool has. Each part is a listing.Section of it, and
-// a later step scans the sections of one part, from all ranks, as a table. See journal/spools.md.
+// A rank writes one scratch object for each seal, however many parts the spool has.
+// Each part is a listing.Section of it, and a later step scans the sections of one part, from all ranks, as a table. See journal/spools.md.
 package spool
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,9 +28,11 @@ const (
 	leastRoomPart = 16
 	// Goroutines take turns at one divider unless each can have leastPartRoom for every part, since each row group costs its reader a request.
 	leastPartRoom = 512 * plan.KiB
+	// A seal gives each further part one more row group, for which a reader waits about requestTime. So it must follow as much work.
+	requestTime = 20 * time.Millisecond
 )
 
-// A Sink is a plan.Spool as an op.Sink. It must be committed or discarded.
+// A Sink is a plan.Spool as an op.Sink. It must be ended or discarded.
 type Sink struct {
 	objects   *objects
 	ordered   bool
@@ -40,6 +44,9 @@ type Sink struct {
 	// origin is the position that the source's unit 0 would have. next is where the last morsel ended, if any has begun.
 	origin, next int64
 	begun        bool
+
+	sealedAt time.Time
+	err      error // of a Seal
 }
 
 // New returns a Sink for rows of some schema, which lasts as long as ctx. seed is the query's.
@@ -56,7 +63,7 @@ func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, sch
 		}
 		lanes = min(max(room/parts/leastPartRoom, 1), streams)
 	}
-	s := &Sink{ordered: p.Ordered, origin: o.Position}
+	s := &Sink{ordered: p.Ordered, origin: o.Position, sealedAt: time.Now()}
 	s.objects = &objects{begin: func() *lockstep.ScratchWriter { return r.Scratch(ctx) }, schema: schema, options: options, mostIndex: room / 8, open: make([]*section, parts)}
 	s.want = op.Want{Last: true, GroupBytes: options.GroupBytes, Progress: o.Progress}
 	var writes []func(*columnar.Batch) error
@@ -86,6 +93,9 @@ func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, sch
 
 // Take encodes a morsel's rows. After an error the Sink must be discarded.
 func (s *Sink) Take(ctx context.Context, at split.PositionSpan, in op.Rows) error {
+	if s.err != nil {
+		return s.err
+	}
 	if !s.begun || s.ordered && at.From != s.next { // Other ranks' rows belong between them.
 		if err := s.flush(); err != nil {
 			return err
@@ -111,22 +121,35 @@ func (s *Sink) Flush() {
 	}
 }
 
-// Commit returns the rows once all are durable.
-func (s *Sink) Commit() (rows int64, err error) {
-	if err = s.flush(); err == nil {
-		err = s.objects.commit()
-	}
-	s.consumers, s.flushes = nil, nil
-	return s.objects.rows, err
+// CanSeal reports whether a seal would save more than it costs the readers.
+func (s *Sink) CanSeal() bool {
+	return time.Since(s.sealedAt) >= time.Duration(len(s.objects.open)-1)*requestTime
 }
 
-// Where returns, after Commit, the bytes for plan.Done.Where. They are nil if there are no rows.
-func (s *Sink) Where() []byte { return s.objects.where }
+// Seal is for the time between two Takes. Once all rows so far are durable it calls then: from another goroutine, in the
+// order of the Seals, and before End or Discard returns. If it fails, so does all that follows.
+func (s *Sink) Seal(then func(Prefix)) {
+	if s.err == nil {
+		s.err = s.flush()
+	}
+	if s.err == nil {
+		s.sealedAt, s.err = time.Now(), s.objects.end(then)
+	}
+}
 
-// Discard gives up all rows, also after a Commit that failed.
+// End is the last Seal, and waits for it.
+func (s *Sink) End(then func(Prefix)) error {
+	s.Seal(then)
+	s.consumers, s.flushes = nil, nil
+	_, err := s.objects.last.wait()
+	return cmp.Or(s.err, err)
+}
+
+// Discard gives up the rows that are not sealed, also after an End that failed. It waits for the others until the Sink's context ends.
 func (s *Sink) Discard() {
 	if s.objects.out != nil {
 		s.objects.out.Discard()
 	}
-	s.consumers, s.flushes, s.objects.where = nil, nil, nil
+	s.consumers, s.flushes = nil, nil
+	_, _ = s.objects.last.wait()
 }

@@ -70,8 +70,7 @@ func spooled(t testing.TB, p *plan.Spool, morsels []batches, check func(ctx cont
 			err = s.Take(ctx, split.PositionSpan{From: i, To: i + 1}, morsels[i])
 		}
 		if err == nil {
-			_, err = s.Commit()
-			r.Report(s.Where())
+			err = s.End(func(p Prefix) { r.Report(p.Where) })
 		}
 		return lockstep.Fatal(err)
 	}
@@ -228,9 +227,11 @@ func TestLargeIndexesBeginAnotherObject(t *testing.T) {
 		s.objects.mostIndex = 100
 		in := numbered(1, 20_000)[0]
 		err := s.Take(ctx, split.PositionSpan{}, in)
-		rows, commitErr := s.Commit()
-		opened, _ := Open(ctx, [][]byte{s.Where()}, keyed, 0, nil)
-		got, readErr := read(ctx, [][]byte{nil, s.Where()}, keyed, 0, nil)
+		var all Prefix
+		commitErr := s.End(func(p Prefix) { all = p })
+		rows := all.Rows
+		opened, _ := Open(ctx, [][]byte{all.Where}, keyed, 0, nil)
+		got, readErr := read(ctx, [][]byte{nil, all.Where}, keyed, 0, nil)
 		if err = errors.Join(err, commitErr, readErr); err == nil && (rows != 20_000 || len(opened.Files) < 2 || !slices.Equal(columnartest.Spell(got), in.spell())) {
 			err = fmt.Errorf("%d rows in %d objects are not those that were given", rows, len(opened.Files))
 		}
@@ -238,6 +239,47 @@ func TestLargeIndexesBeginAnotherObject(t *testing.T) {
 	}}
 	if _, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestEachSealHasJustTheRowsBeforeItWhateverFollows(t *testing.T) {
+	const rows = 3000
+	morsels := slices.Insert(numbered(6, rows), 2, batches{schema: keyed})
+	for _, p := range []plan.Spool{{Ordered: true}, {Parts: 5, Key: []int{0}}} {
+		program := lockstep.Program{Name: "spool", Step: func(ctx context.Context, r *lockstep.Round) error {
+			s, err := New(ctx, r, &p, 0, keyed, write.Options{Streams: 2, GroupBytes: 16 << 10})
+			var sealed []Prefix
+			for i, m := range morsels {
+				if err = errors.Join(err, s.Take(ctx, split.PositionSpan{From: int64(i), To: int64(i + 1)}, m)); i < len(morsels)-1 {
+					s.Seal(func(p Prefix) { sealed = append(sealed, p) })
+				}
+			}
+			if s.Discard(); len(sealed) != len(morsels)-1 {
+				return lockstep.Fatal(errors.Join(err, fmt.Errorf("%d seals have come", len(sealed))))
+			}
+			var want []string
+			for i, prefix := range sealed {
+				var got []string
+				for part := range max(p.Parts, 1) {
+					b, err := read(ctx, [][]byte{prefix.Where}, keyed, part, nil)
+					if err != nil {
+						return lockstep.Fatal(err)
+					}
+					got = append(got, columnartest.Spell(b)...)
+				}
+				if want = append(want, morsels[i].spell()...); !p.Ordered {
+					slices.Sort(got)
+					slices.Sort(want)
+				}
+				if !slices.Equal(got, want) || prefix.Rows != int64(len(want)) {
+					t.Errorf("seal %d of %+v has %d rows and claims %d, which are not the %d before it", i, p, len(got), prefix.Rows, len(want))
+				}
+			}
+			return lockstep.Fatal(err)
+		}}
+		if _, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait(); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 
