@@ -14,6 +14,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/op/scan/scantest"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 	"lockstep/internal/exactjson"
@@ -175,6 +176,9 @@ func (f *faults) beforeRound(next *lockstep.Plan) {
 	if f.job.tinyBuffers {
 		shrink(&task.Sizes)
 	}
+	if len(task.Work) == 1 && task.Query.Stages[max(task.Work[0].Stage, 0)].Sink.Spool != nil && has(task, plan.Scanning) && task.Query.Sets[flow.Own].Buckets == 0 {
+		inFourWaves(next.Shares)
+	}
 	if len(next.Shares) > 1 && oneIn(f.random, 2) { // as in a long round
 		task.LateStart = 200 * time.Millisecond
 	}
@@ -190,6 +194,16 @@ func (f *faults) beforeRound(next *lockstep.Plan) {
 		f.due[lockstep.Rank(f.random.IntN(len(next.Shares)))] = m
 	}
 	f.probes.note("epoch %d, %s: %v, without %v; %v", task.Epoch, next.Label, actions, task.Away, f.due)
+}
+
+// inFourWaves gives a spool several seals, as one of a large table has.
+func inFourWaves(shares [][]byte) {
+	for rank := range shares {
+		var share plan.Share
+		must(0, share.Decode(shares[rank]))
+		share.Morsels[0] = scantest.Halves(scantest.Halves(share.Morsels[0]))
+		shares[rank] = must(share.Encode())
+	}
 }
 
 func shrink(z *plan.Sizes) {

@@ -136,6 +136,13 @@ func workOf(u plan.Uncut) float64 { return skipped(u) + recutCost*bytesOf(u.Stre
 
 func bytesOf(s parquet.Stretch) float64 { return (s.Stop - s.Start) * float64(s.Bytes()) }
 
+func allBytesOf(uncut []plan.Uncut) (bytes float64) {
+	for _, u := range uncut {
+		bytes += bytesOf(u.Stretch)
+	}
+	return bytes
+}
+
 func (p *step) rateUpTo(most float64) float64 {
 	return min(cmp.Or(float64(p.saved.LinkRate), most), most)
 }
@@ -144,12 +151,9 @@ func (p *step) rateUpTo(most float64) float64 {
 func (p *step) dealRecuts(uncut []plan.Uncut) (shares []plan.Share, seconds float64) {
 	ranks := slices.Collect(plan.Below(p.Progress.Ranks).Without(p.Progress.Away).All)
 	shares, loads := make([]plan.Share, p.Progress.Ranks), make([]float64, len(ranks))
-	var all float64
-	for _, c := range uncut {
-		all += bytesOf(c.Stretch)
-	}
+	objectBytes := int64(max(objectSeconds*p.rateUpTo(recutRate), allBytesOf(uncut)/mostRecuts, leastRecut))
 	for _, c := range slices.SortedStableFunc(slices.Values(uncut), func(a, b plan.Uncut) int { return cmp.Compare(workOf(b), workOf(a)) }) {
-		c.ObjectBytes = int64(max(objectSeconds*p.rateUpTo(recutRate), all/mostRecuts, leastRecut))
+		c.ObjectBytes = objectBytes
 		at := slices.Index(loads, slices.Min(loads))
 		loads[at] += stretchSeconds + workOf(c)/p.rateUpTo(recutRate)
 		shares[ranks[at]].Uncut = append(shares[ranks[at]].Uncut, c)
@@ -166,18 +170,18 @@ func (p *step) planRecuts(round *lockstep.Plan, task *plan.Task) []plan.Share {
 
 // takeRecuts takes in a round of recutting. What is left gets another, if a life was too short for this one, and it has done anything.
 func (j *job) takeRecuts(results []plan.Result) {
-	p, before := j.Step, j.Recuts
-	j.Recuts = maps.Collect(maps.All(before)) // gob makes an empty map nil
-	_, seconds := p.dealRecuts(p.Uncut)
-	again := recutPatience*seconds > recutLife*p.life() && slices.ContainsFunc(results, func(r plan.Result) bool { return len(r.Recut) > 0 })
+	p := j.Step
+	j.Recuts = maps.Collect(maps.All(j.Recuts)) // gob makes an empty map nil
 	for _, r := range results {
 		for _, f := range r.Recut {
 			j.Recuts[nameOf(f)] = append(j.Recuts[nameOf(f)], f.Recuts...)
 		}
 	}
-	if p.Uncut = leftOf(p.Uncut, j.Recuts); !again {
-		p.Uncut = nil
+	left := leftOf(p.Uncut, j.Recuts)
+	if _, seconds := p.dealRecuts(p.Uncut); recutPatience*seconds <= recutLife*p.life() || allBytesOf(left) == allBytesOf(p.Uncut) {
+		left = nil
 	}
+	p.Uncut = left
 	j.linkRecuts()
 }
 

@@ -63,7 +63,7 @@ func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, sch
 		}
 		lanes = min(max(room/parts/leastPartRoom, 1), streams)
 	}
-	s := &Sink{ordered: p.Ordered, origin: o.Position, sealedAt: time.Now()}
+	s := &Sink{ordered: p.Ordered, origin: o.Position}
 	s.objects = &objects{begin: func() *lockstep.ScratchWriter { return r.Scratch(ctx) }, schema: schema, options: options, mostIndex: room / 8, open: make([]*section, parts)}
 	s.want = op.Want{Last: true, GroupBytes: options.GroupBytes, Progress: o.Progress}
 	var writes []func(*columnar.Batch) error
@@ -121,7 +121,7 @@ func (s *Sink) Flush() {
 	}
 }
 
-// CanSeal reports whether a seal would save more than it costs the readers.
+// CanSeal reports whether a seal would save more than it costs the readers. The first always does, since it lets the round count something.
 func (s *Sink) CanSeal() bool {
 	return time.Since(s.sealedAt) >= time.Duration(len(s.objects.open)-1)*requestTime
 }
