@@ -149,7 +149,8 @@ func (f *File) WithRecut(r Recut, s store.Store) *File {
 func (f *File) recutsOf(g *Group, leaf int, from, to int64) (chain recutChain) {
 	for from < to {
 		at := slices.IndexFunc(f.recuts, func(r recut) bool {
-			return r.Leaf == leaf && r.FirstRow <= from && from < r.EndRow && r.ChunkID == g.chunkID(leaf)
+			begins := r.FirstRow == from || r.FirstRow < from && chain.links == nil // Only the first rows of a stream can be skipped.
+			return r.Leaf == leaf && begins && from < r.EndRow && r.ChunkID == g.chunkID(leaf)
 		})
 		if at < 0 {
 			return recutChain{}

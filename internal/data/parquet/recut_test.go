@@ -75,6 +75,21 @@ func TestRecutsGiveTheRowsOfTheirChunks(t *testing.T) {
 	}
 }
 
+func TestRecutsThatOverlapGiveNoRowTwice(t *testing.T) {
+	r := ct.Seeded(t)
+	s := ct.RandomSchema(t, r)
+	b := ct.RandomBatch(r, s, 1000)
+	f := open(t, write(t, s, WriteOptions{}, b))
+	for leaf := range s.Leaves {
+		for _, stretch := range [][2]float64{{0, 0.5}, {0.3, 1}} {
+			var out firstRecut
+			_ = f.WriteRecuts(t.Context(), Stretch{f.Groups[0].chunkID(leaf), stretch[0], stretch[1]}, &out, ReadOptions{}, Snappy)
+			f = f.WithRecut(out.recut, &memoryStore{data: out.Bytes()})
+		}
+	}
+	ct.SameRows(t, readRows(t, f, 450, 550, ReadOptions{Window: 1 << 10, Waste: 1}), ct.Spell(b)[450:550])
+}
+
 func TestReadersThatShareOnePageFetchItsRecutAboutOnce(t *testing.T) {
 	type row struct {
 		Number int64

@@ -171,33 +171,29 @@ func (p *step) planRecuts(round *lockstep.Plan, task *plan.Task) []plan.Share {
 // takeRecuts takes in a round of recutting. What is left gets another, if a life was too short for this one, and it has done anything.
 func (j *job) takeRecuts(results []plan.Result) {
 	p := j.Step
-	j.Recuts = maps.Collect(maps.All(j.Recuts)) // gob makes an empty map nil
+	made := map[string][]listing.Recut{}
 	for _, r := range results {
 		for _, f := range r.Recut {
-			j.Recuts[nameOf(f)] = append(j.Recuts[nameOf(f)], f.Recuts...)
+			made[nameOf(f)] = append(made[nameOf(f)], f.Recuts...)
 		}
 	}
-	left := leftOf(p.Uncut, j.Recuts)
-	if _, seconds := p.dealRecuts(p.Uncut); recutPatience*seconds <= recutLife*p.life() || allBytesOf(left) == allBytesOf(p.Uncut) {
-		left = nil
-	}
-	p.Uncut = left
-	j.linkRecuts()
-}
-
-// leftOf returns each of some stretches from the first row that no recut has.
-func leftOf(uncut []plan.Uncut, recuts map[string][]listing.Recut) (left []plan.Uncut) {
-	for _, u := range uncut {
-		for _, r := range slices.SortedFunc(slices.Values(recuts[nameOf(u.File)]), func(a, b listing.Recut) int { return cmp.Compare(a.Start, b.Start) }) {
-			if r.ChunkID == u.ChunkID && r.Start <= u.Start {
-				u.Start = max(u.Start, r.Stop)
-			}
+	j.Recuts = maps.Collect(maps.All(j.Recuts)) // gob makes an empty map nil
+	var left []plan.Uncut
+	for _, u := range p.Uncut { // Each counts up to its first gap, so that no two recuts have the same row.
+		name := nameOf(u.File)
+		follows := func(r listing.Recut) bool { return r.ChunkID == u.ChunkID && r.Start == u.Start && r.Stop <= u.Stop }
+		for at := slices.IndexFunc(made[name], follows); at >= 0; at = slices.IndexFunc(made[name], follows) {
+			j.Recuts[name], u.Start = append(j.Recuts[name], made[name][at]), made[name][at].Stop
 		}
 		if u.Start < u.Stop {
 			left = append(left, u)
 		}
 	}
-	return left
+	if _, seconds := p.dealRecuts(p.Uncut); recutPatience*seconds <= recutLife*p.life() || allBytesOf(left) == allBytesOf(p.Uncut) {
+		left = nil
+	}
+	p.Uncut = left
+	j.linkRecuts()
 }
 
 // linkRecuts gives the tables their recuts, once all are made.
@@ -213,7 +209,8 @@ func (j *job) linkRecuts() {
 func (c catalog) withRecuts(recuts map[string][]listing.Recut, rowBytes float64) catalog {
 	const perWaste, mostParts = 4, 1024 // A part has perWaste times the bytes that its reader wastes.
 	with, at := c, int64(0)
-	with.Groups, with.Starts, with.Ends, with.sums, c.recuts, with.recuts = nil, nil, nil, nil, recuts, recuts
+	with.Groups, with.Starts, with.Ends, with.isPart, with.sums = nil, nil, nil, nil, nil
+	c.recuts, with.recuts = recuts, recuts
 	for i, g := range c.Groups {
 		bytes, leaves := min(rowBytes*float64(g.Rows), float64(c.Ends[i]-c.Starts[i])), map[int]bool{}
 		unchanged, parts := bytes, int64(1)
