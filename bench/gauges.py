@@ -29,7 +29,7 @@ def sample(processes: dict[tuple[str, str], float]) -> dict[str, float]:
                     processes[part, pid] = (int(fields[13]) + int(fields[14])) / TICKS
     cpu = [int(ticks) / TICKS for ticks in lines("stat")[0][1:9]]
     devices = [fields for fields in lines("net/dev")[2:] if (pathlib.Path("/sys/class/net") / fields[0].rstrip(":") / "device").exists()]
-    return {"all": sum(cpu), "idle": cpu[3], "iowait": cpu[4],
+    return {"all": sum(cpu), "idle": cpu[3], "iowait": cpu[4], "stolen": cpu[7],
             **{part: sum(seconds for (of, _), seconds in processes.items() if of == part) for part in PROGRAMS.values()},
             "short_of_cores": sum(int(fields[-1].removeprefix("total=")) for fields in lines("pressure/cpu")[:1]) / 1e6,
             "disk": max((int(fields[12]) for fields in lines("diskstats")), default=0) / 1e3,

@@ -10,10 +10,10 @@ gives each worker a sixty-fourth of its bytes.
 
 6,000M x 900M rows on 1,000 workers of 3 GiB, at 2311a02c, verified. One run, on 126 virtual machines of 8 cores, which also ran the store. One of them had the coordinator and the store's metadata.
 
-**It took 117.1 s. The limit is 54.6 s, so 2.15 times that.** The limit is 316 GB of input, 323 of output and 101 of exchange, each crossing the network once, at the 13.5 GB/s that plain TCP carried between these
-machines just before. The 101 is what 24 workers each exchanged in a run with hardly a second copy. The workers' CPU needs 16 s of the 1,000 cores.
+**It took 117.1 s. The limit is 56 s, so 2.1 times that.** The limit is 316 GB of input, 323 of output and 125 of exchange, each crossing the network once, at the 13.5 GB/s that plain TCP carried between these
+machines just before. A worker of the model exchanges 125 MB. The workers' CPU needs 16 s of the 1,000 cores.
 
-A worker read 426 MB for 316, wrote 408 for 323, and sent 287 for 101: it exchanged 148, and 94% of that took two hops. **So the job moved 1,120 GB for 740, which alone takes 83 s.**
+A worker read 426 MB for 316, wrote 408 for 323, and sent 287 for 125: it exchanged 148, and 94% of that took two hops. **So the job moved 1,120 GB for 764, which alone takes 83 s.**
 
 | Phase, by the job's clock, s | Half | 90% | Last |
 |---|--:|--:|--:|
@@ -50,11 +50,16 @@ A worker read 426 MB for 316, wrote 408 for 323, and sent 287 for 101: it exchan
 | 81 to 99 | 48 | Round 2 |
 | 99 to 117 | 1 | Publishing and tidying, at the pace of the store's one server of metadata |
 
-**Why the last were last.** Not more work, nor a slower machine: the last ten to write were on eight machines of usual speed, and used the usual CPU. They waited for single parts, and had an upload under way for 54 to 66 s where the median rank had 44.
+**Why the last were last.** They waited for a slower machine, as a part of the store. The last ten to write were on eight machines of usual speed, and used the usual CPU. They waited for single parts, and had an upload under way for 54 to 66 s where the median rank had 44.
 The store left some parts unanswered for 30 s. [SeaweedFS must not be sent a part twice](../docs/store.md), so 74 sound workers failed for a lost upload and were replaced, with their buckets and match flags.
-One machine's eight ranks were late in answering, which cost 29,000 of 395,000 second requests. The others were spread over all ranks: a full network makes somebody late all the time. 3,278 deals moved 14% of the rows.
+One machine had no idle core, since its host took half of their time. It held a 126th of every file, so it is the likely cause, though the store's logs do not say.
+Seven of its own workers were among the 74. Its eight ranks were also late in answering, which cost 29,000 of 395,000 second requests. The others were spread over all ranks: a full network makes somebody late all the time. 3,278 deals moved 14% of the rows.
 
 So up to 54 s the network was busy, with half as many bytes again as it needs. The other 63 s were mostly waiting.
 
 **A wrong guess: that twice the machines would carry twice the bytes.** We took 126 and not 64, so that links held to 100 Mbit/s would leave them room. Each carried 108 MB/s where 64 had carried 220, and a third of the cores' busy time was stolen by their hosts.
 They share about 14 GB/s however many they are. We gave them back after this one run.
+
+## Ten workers, and tables far beyond their memory
+
+**The question, written before the machines were borrowed.** A new AWS account may run 10 functions of 3 GB. How near to its links' limit is a join of 1,500M x 450M rows on those? With its spills it needs 260 GB of disk, which one machine of ours does not have.

@@ -29,8 +29,10 @@ const (
 	// briefThrottling is how long a prefix's limit for one second can refuse a request. Until then only
 	// the window holds it back, since all ranks would wait for the one that drew the longest pause.
 	briefThrottling = time.Second
-	// LongestSilence is the most that a try is ever allowed without progress.
+	// LongestSilence is the most that a try is allowed without progress, if another can follow it.
 	LongestSilence = 30 * time.Second
+	// lastChance is for a part that has been sent, and cannot be again. To give it up loses the file and its worker.
+	lastChance = 3 * time.Minute
 	// leastHedgeDelay keeps a fast store's jitter, and our own scheduler's, from causing hedges.
 	leastHedgeDelay = 100 * time.Millisecond
 	// ReviewInterval is how often a call looks at its tries.
@@ -171,7 +173,7 @@ func (c Call[T]) Run(ctx context.Context) (value T, err error) {
 // enter starts a try after a pause.
 func (r *race[T]) enter(ctx context.Context, pause time.Duration) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx)) // a loser may outlive the call
-	e, earlier := &runningTry[T]{Watch{kind: r.Kind, cuts: r.cuts, Cancel: cancel, body: &r.body}, make(chan Outcome[T], 1)}, r.entered
+	e, earlier := &runningTry[T]{Watch{kind: r.Kind, cuts: r.cuts, Cancel: cancel, body: &r.body, size: r.Size}, make(chan Outcome[T], 1)}, r.entered
 	r.tries = append(r.tries, e)
 	r.entered++
 	go func() {

@@ -34,6 +34,7 @@ type Watch struct {
 	cuts   int // how many earlier tries of its call were cut off
 	Cancel context.CancelCauseFunc
 	body   *frontier
+	size   int64 // of that, if it is known
 
 	mu             sync.Mutex
 	heard          time.Time     // when the last silence ended; zero until the try starts
@@ -60,12 +61,20 @@ func (w *Watch) start(ctx context.Context) bool {
 // cutWhenSilent goes by what the kind has learned by then. When a store becomes busy,
 // all the tries that show it have begun before the first of them is answered.
 func (w *Watch) cutWhenSilent(ctx context.Context) {
-	for left := w.kind.leastSilence; left > 0; left = w.kind.timeout(w.cuts) - w.Progress().silence {
+	for left := w.kind.leastSilence; left > 0; left = w.timeout() - w.Progress().silence {
 		if Sleep(ctx, left) != nil {
 			return
 		}
 	}
 	w.Cancel(contract.ErrSilent)
+}
+
+// timeout is the silence that ends the try.
+func (w *Watch) timeout() time.Duration {
+	if w.kind == w.kind.client.UploadingAlone && w.Progress().Bytes >= w.size {
+		return lastChance
+	}
+	return w.kind.timeout(w.cuts)
 }
 
 // Moved counts n bytes of progress. If it returns an error, they must not be sent.

@@ -40,6 +40,7 @@ func TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready(t *testing.T) {
 		isFinished bool
 	}{
 		"slow":              {15 * time.Second, http.StatusOK, 1, true},
+		"very slow":         {2 * time.Minute, http.StatusOK, 1, true},
 		"silent":            {time.Hour, http.StatusOK, 1, false},
 		"a gateway gave up": {0, http.StatusGatewayTimeout, 1, false},
 		"throttled":         {0, http.StatusServiceUnavailable, 2, true},
