@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -212,25 +211,10 @@ func (v *dictionaryValues) decode(indexes []int32) error {
 	if err := rle.Read(&v.decoder, indexes); err != nil {
 		return err
 	}
-	if !allBelow(indexes, v.entries.Slots()) {
+	if !mem.AllBelow(indexes, v.entries.Slots()) {
 		return errors.New("a page refers to a value that is not in its dictionary")
 	}
 	return nil
-}
-
-// allBelow reports whether each index is at least 0 and below a limit. It tests eight at a time:
-// adding what the limit lacks to 2^31 sets the top bit of one that is too large.
-func allBelow(indexes []int32, limit int) bool {
-	const top, both = 1 << 31, 1<<32 + 1
-	lack, seen := uint64(top-min(limit, top))*both, uint64(0)
-	for ; len(indexes) >= 8; indexes = indexes[8:] {
-		w := (*[4]uint64)(unsafe.Pointer(&indexes[0]))
-		seen |= w[0] | (w[0] + lack) | w[1] | (w[1] + lack) | w[2] | (w[2] + lack) | w[3] | (w[3] + lack)
-	}
-	for _, i := range indexes {
-		seen |= uint64(uint32(i) | (uint32(i) + uint32(lack)))
-	}
-	return seen&(top*both) == 0
 }
 
 type runBooleans struct{ decoder rle.Decoder }
