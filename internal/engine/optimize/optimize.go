@@ -11,6 +11,7 @@
 //	extremes.go            a semi join by one comparison may need only the least and the greatest value of each key
 //	early.go               an input of a join may be grouped first
 //	lower.go, join.go      only the columns that are read become fields, and each join gets its build side
+//	common.go              parts of the result that are alike are computed once
 //
 // One rule keeps a query from failing where its text would not: an expression that may fail is never given a
 // row that the text would have kept from it. Only a join's keys are computed for all rows of its inputs.
@@ -142,6 +143,7 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 	result.Meanings = mapped(output, meaning.Of)
 	result.Root = o.reshape(rows, output, fields).Node
 	o.readPartsOfLists(result.Root, map[*flow.Node]bool{})
+	o.shareCommon(result.Root)
 	result.narrowSums(meant)
 	return result, nil
 }
