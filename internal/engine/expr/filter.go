@@ -12,27 +12,76 @@ type filter func(columns []columnar.Column, rows []int32) []int32
 
 // filter tests each conjunct on the rows that passed those before it.
 func (c compiler) filter(e *Expr) filter {
-	var steps []filter
+	var all conjunction
 	var last *rangeFilter
 	for _, conjunct := range e.Conjuncts() {
 		r := c.asRange(conjunct)
 		switch {
 		case r == nil:
-			steps, last = append(steps, c.byEntry(conjunct, whereTrue(c.condition(conjunct)))), nil
+			all.add(c.step(conjunct), conjunct)
+			last = nil
 		case last != nil && last.column == r.column:
 			last.least, last.greatest = max(last.least, r.least), min(last.greatest, r.greatest)
 		default:
-			steps, last = append(steps, r.run), r
+			all.add(step{filter: r.run, cost: 1, column: noColumn}, conjunct)
+			last = r
 		}
+	}
+	if len(all.steps) == 1 {
+		return all.steps[0].filter
+	}
+	return all.run
+}
+
+// step returns the test of a conjunct that is no range.
+func (c compiler) step(e *Expr) step {
+	if pair := c.asPair(e); pair != nil {
+		return step{filter: pair.run, cost: 3, column: noColumn}
+	}
+	s := step{cost: costOf(e), column: noColumn}
+	if input := e.onlyInput(); input != nil && !input.Type.Kind.isNested() && c.chunks.takeCache() {
+		s.column = c.layout(input.Path()).first
+	}
+	if e.Op == OpOr {
+		s.filter = c.either(e.operandsOf(OpOr))
+	} else {
+		s.filter = whereTrue(c.condition(e))
+	}
+	if s.column != noColumn {
+		s.filter = (&entryFilter{general: s.filter, column: s.column}).run
+	}
+	return s
+}
+
+// either tests each arm on the rows that have passed none before it.
+//
+//go:noinline
+func (c compiler) either(arms []*Expr) filter {
+	var filters []filter
+	var rooms [2][]int32
+	for _, arm := range arms {
+		filters = append(filters, c.filter(arm))
 	}
 	return func(columns []columnar.Column, rows []int32) []int32 {
-		for i := 0; i < len(steps) && len(rows) > 0; i++ {
-			if passed := steps[i](columns, rows); len(passed) < len(rows) { // Otherwise they may still be known to be consecutive.
-				rows = passed
-			}
+		left := rows
+		for i := 0; i < len(filters) && len(left) > 0; i++ {
+			left = allBut(&rooms[0], left, filters[i](columns, left))
 		}
+		return allBut(&rooms[1], rows, left)
+	}
+}
+
+// allBut returns some rows less some of them, which are in the same order. The first may be in room already.
+func allBut(room *[]int32, rows, others []int32) []int32 {
+	if len(others) == 0 {
 		return rows
 	}
+	kept, i, n := mem.Resize(room, len(rows)), 0, 0
+	for ; i-n < len(others); i++ {
+		kept[n] = rows[i]
+		n += mem.Bit(rows[i] != others[i-n])
+	}
+	return kept[:n+copy(kept[n:], rows[i:])]
 }
 
 //go:noinline
@@ -52,16 +101,8 @@ func whereTrue(condition kernel) filter {
 	}
 }
 
-// byEntry returns a filter that asks another once for each entry of a dictionary, if their condition reads one column.
-func (c compiler) byEntry(e *Expr, general filter) filter {
-	input := e.onlyInput()
-	if input == nil || input.Type.Kind.isNested() || !c.chunks.takeCache() {
-		return general
-	}
-	return (&entryFilter{general: general, column: c.layout(input.Path()).first}).run
-}
-
-// An entryFilter asks about an entry when a row first has it, as an entryCache does. After that a row costs one look at a table.
+// An entryFilter is for a condition that reads one column. It asks another filter about an entry of a dictionary when a row first has it, as an
+// entryCache does. After that a row costs one look at a table.
 type entryFilter struct {
 	general    filter
 	column     int
@@ -73,7 +114,7 @@ type entryFilter struct {
 }
 
 // The bits of a verdict.
-const isJudged, passes = 1, 2
+const isJudged, passes = 1, 128
 
 func (f *entryFilter) run(columns []columnar.Column, rows []int32) []int32 {
 	c := &columns[f.column]
@@ -86,10 +127,10 @@ func (f *entryFilter) run(columns []columnar.Column, rows []int32) []int32 {
 		}
 		f.dictionary, f.judged = c.Dictionary, f.judged[:0]
 	}
-	clear(mem.Extend(&f.verdicts, max(c.Dictionary.Len()-len(f.verdicts), 0)))
+	clear(mem.Extend(&f.verdicts, max(c.Dictionary.Len()+mem.FlagMargin-len(f.verdicts), 0)))
 	entries, passed := entriesOf(c, rows, &f.entries), mem.Resize(&f.passed, len(rows))
-	if n, all := byVerdict(passed, rows, entries, f.verdicts); all {
-		return passed[:n]
+	if passed, common := mem.Flagged(passed, rows, entries, f.verdicts); common&isJudged != 0 {
+		return passed
 	}
 	f.dictionary, f.fresh = nil, f.fresh[:0] // If a value fails, the verdicts are forgotten.
 	for i, entry := range entries {
@@ -101,21 +142,8 @@ func (f *entryFilter) run(columns []columnar.Column, rows []int32) []int32 {
 		f.verdicts[c.Indexes[row]] |= passes
 	}
 	f.dictionary = c.Dictionary
-	n, _ := byVerdict(passed, rows, entries, f.verdicts)
-	return passed[:n]
-}
-
-// byVerdict puts in passed the n rows whose entries pass, and reports whether all entries were judged.
-//
-//go:noinline
-func byVerdict(passed, rows, entries []int32, verdicts []byte) (n int, all bool) {
-	common := byte(isJudged)
-	for i, entry := range entries[:len(rows)] {
-		verdict := verdicts[entry]
-		passed[n] = rows[i]
-		n, common = n+int(verdict/passes), common&verdict
-	}
-	return n, common != 0
+	passed, _ = mem.Flagged(passed, rows, entries, f.verdicts)
+	return passed
 }
 
 // againstConstant takes a comparison apart, if one side is a constant that can be
@@ -185,27 +213,74 @@ func (r *rangeFilter) run(columns []columnar.Column, rows []int32) []int32 {
 		return nil
 	}
 	c, passed := &columns[r.column], mem.Resize(&r.passed, len(rows))
-	values, slots := c, rows
-	if c.Dictionary != nil {
-		values, slots = &c.Dictionary.Entries, entriesOf(c, rows, &r.entries)
-	}
-	if c.Leaf.Width == 4 {
-		passed = within(passed, rows, slots, columnar.Values[int32](values), r.least, r.greatest)
+	if values, slots := slotsOf(c, rows, &r.entries); c.Leaf.Width == 4 {
+		passed = mem.Within(passed, rows, slots, columnar.Values[int32](values), r.least, r.greatest)
 	} else {
-		passed = within(passed, rows, slots, columnar.Values[int64](values), r.least, r.greatest)
+		passed = mem.Within(passed, rows, slots, columnar.Values[int64](values), r.least, r.greatest)
 	}
-	if top := int64(c.Leaf.MaxDef); len(c.Def) > 0 {
-		passed = within(passed, passed, passed, c.Def, top, top)
-	}
-	return passed
+	return withoutNulls(c, passed)
 }
 
-// within puts in passed the rows whose slots have a value in a range.
-func within[T byte | int32 | int64](passed, rows, slots []int32, values []T, least, greatest int64) []int32 {
-	n, width := 0, uint64(greatest-least)
-	for i, slot := range slots[:len(rows)] {
+// slotsOf returns a flat column that has the values of some rows, and where.
+func slotsOf(c *columnar.Column, rows []int32, room *[]int32) (*columnar.Column, []int32) {
+	if c.Dictionary == nil {
+		return c, rows
+	}
+	return &c.Dictionary.Entries, entriesOf(c, rows, room)
+}
+
+// withoutNulls changes the rows.
+func withoutNulls(c *columnar.Column, rows []int32) []int32 {
+	if top := int64(c.Leaf.MaxDef); len(c.Def) > 0 {
+		return mem.Within(rows, rows, rows, c.Def, top, top)
+	}
+	return rows
+}
+
+// A pairFilter compares two columns of integers, decimals or times that are stored alike, in place.
+type pairFilter struct {
+	columns  [2]int
+	accepted byte
+	entries  [2][]int32
+	passed   []int32
+}
+
+// asPair returns nil if e is no such comparison.
+func (c compiler) asPair(e *Expr) *pairFilter {
+	if outcomes[e.Op] == 0 {
+		return nil
+	}
+	p := &pairFilter{accepted: outcomes[e.Op]}
+	for i, side := range e.Args {
+		if side.Path() == nil || side.Type.Kind.isNested() || side.Type.Kind.isFloat() || side.Type.Kind == Null {
+			return nil
+		}
+		p.columns[i] = c.layout(side.Path()).first
+	}
+	if a, b := &c.input.Leaves[p.columns[0]], &c.input.Leaves[p.columns[1]]; !isPlain(a) || !isPlain(b) || a.Width != b.Width {
+		return nil
+	}
+	return p
+}
+
+func (p *pairFilter) run(columns []columnar.Column, rows []int32) []int32 {
+	a, b, passed := &columns[p.columns[0]], &columns[p.columns[1]], mem.Resize(&p.passed, len(rows))
+	xs, xSlots := slotsOf(a, rows, &p.entries[0])
+	if ys, ySlots := slotsOf(b, rows, &p.entries[1]); a.Leaf.Width == 4 {
+		passed = compared(passed, rows, xSlots, ySlots, columnar.Values[int32](xs), columnar.Values[int32](ys), p.accepted)
+	} else {
+		passed = compared(passed, rows, xSlots, ySlots, columnar.Values[int64](xs), columnar.Values[int64](ys), p.accepted)
+	}
+	return withoutNulls(a, withoutNulls(b, passed))
+}
+
+// compared puts in passed the rows whose two values have an accepted outcome.
+func compared[T int32 | int64](passed, rows, xSlots, ySlots []int32, xs, ys []T, accepted byte) []int32 {
+	n, ySlots := 0, ySlots[:len(rows)]
+	for i, slot := range xSlots[:len(rows)] {
+		x, y := xs[slot], ys[ySlots[i]]
 		passed[n] = rows[i]
-		n += mem.Bit(uint64(int64(values[slot])-least) <= width)
+		n += int(accepted) >> (uint(mem.Bit(x >= y)+mem.Bit(x > y)) & 3) & 1
 	}
 	return passed[:n]
 }

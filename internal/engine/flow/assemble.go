@@ -76,7 +76,7 @@ func (a *assembler) add(n *Node) plan.SetID {
 	}
 	set := a.set(n)
 	if a.broadcasts(n) {
-		set.BroadcastPipe, set.Combines = a.pipe(n.held()), false
+		set.BroadcastPipe = a.pipe(n.held())
 	}
 	a.step.Sets = append(a.step.Sets, set)
 	return plan.SetID(len(a.step.Sets) - 1)

@@ -134,12 +134,13 @@ func (w *Want) FieldsOf(s *columnar.Schema) []int {
 	return fields
 }
 
-// Keep returns some distinct rows of src, given in order: src itself if those are all, or else a copy in scratch.
+// Keep returns some distinct rows of src, given in order: src itself if those are all, or else scratch, which is valid only as long as src.
 func Keep(scratch, src *columnar.Batch, rows []int32) *columnar.Batch {
 	if len(rows) == src.Rows() {
 		return src
 	}
-	return Take(scratch, src, rows)
+	scratch.Borrow(src, rows)
+	return scratch
 }
 
 // Take returns any rows of src, in scratch.

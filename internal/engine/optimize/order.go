@@ -176,7 +176,7 @@ func (r *region) moves() (moves []*move) {
 			moves = append(moves, &move{parts: [2]*node{to, l.part}, leaf: l})
 		}
 	}
-	return append(moves, r.keylessMoves(between, len(moves) == 0)...)
+	return append(r.keylessMoves(between, len(moves) == 0), moves...) // Of equal moves, one with a single row costs least.
 }
 
 // keylessMoves returns those between parts that have a condition and no equality. Unless one of the two is a single row,

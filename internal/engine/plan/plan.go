@@ -62,7 +62,7 @@ type Set struct {
 	Grids []byte    `json:",omitempty"`
 	// KeepsNull says that it also has the rows whose key is NULL, which match nothing.
 	KeepsNull bool `json:",omitempty"`
-	// Combines says that a morsel gives it one row for each key, with a count of the rows that this stands for.
+	// Combines says that a morsel gives it one row for each key, with a count of the rows that this stands for. A broadcast then keeps only its keys.
 	Combines bool `json:",omitempty"`
 	// Held is the fields that a saved set keeps of each row, and so those that a Lookup or a Load gets from it.
 	Held []int `json:",omitempty"`

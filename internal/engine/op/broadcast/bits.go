@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/huge"
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/key"
 )
 
@@ -34,15 +35,20 @@ func newDense(words []uint64, wordBytes int) *dense {
 	if blockBytes*blocks > max(wordBytes*len(words), columnar.CachedBytes) {
 		return nil
 	}
-	d := &dense{least: uint64(least), blocks: huge.Make[uint64](blocks, blocks), before: huge.Make[int32](blocks, blocks)}
+	d := &dense{least: uint64(least), blocks: huge.Make[uint64](blocks, blocks)}
 	for _, w := range words {
 		d.blocks[(w-d.least)/64] |= 1 << ((w - d.least) % 64)
 	}
+	return d
+}
+
+// count must come before number.
+func (d *dense) count() {
+	d.before = huge.Make[int32](0, len(d.blocks))[:len(d.blocks)]
 	for i, block := range d.blocks {
 		d.before[i] = d.len
 		d.len += int32(bits.OnesCount64(block))
 	}
-	return d
 }
 
 // number is for a word that it has.
@@ -53,15 +59,11 @@ func (d *dense) number(word uint64) int32 {
 
 // keep fills dst with the places of the keys that it has.
 func (d *dense) keep(dst *[]int32, k *key.Keys) []int32 {
-	kept, n := mem.Resize(dst, len(k.Hashes)), 0
-	blocks, least, last, null := d.blocks, d.least, uint64(len(d.blocks)-1), k.Null[:len(k.Hashes)]
-	for i, word := range k.Hashes {
-		at := word - least
-		inside := -uint64(mem.Bit(at/64 < last)) // min would be a branch
-		kept[n] = int32(i)
-		n += int(blocks[last+(at/64-last)&inside]>>(at%64)&1) &^ mem.Bit(null[i])
+	kept := mem.InBitmap(mem.Resize(dst, len(k.Hashes)), expr.All(len(k.Hashes)), k.Hashes, d.least, d.blocks)
+	if null := mem.Bytes(k.Null); mem.Count(null, 1) > 0 {
+		return mem.Within(kept, kept, kept, null, 0, 0)
 	}
-	return kept[:n]
+	return kept
 }
 
 // A sieve is a Bloom filter of one of a key's columns. It rules most absent keys out before the other columns are read.

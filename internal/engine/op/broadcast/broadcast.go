@@ -15,6 +15,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/huge"
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/engine/index"
 	"lockstep/internal/engine/key"
@@ -33,6 +34,8 @@ type Table struct {
 	seed         uint64 // No result depends on it.
 	size         int64
 	padded       bool
+	// bare says that lookups ask only whether a key is there. It then keeps no rows, and need not number its keys.
+	bare bool
 
 	// Either dense or keys numbers the keys. sieve, which may be nil, goes before keys.
 	dense *dense
@@ -86,7 +89,7 @@ type builder struct {
 var errNoRoom = errors.New("no room")
 
 func newBuilder(schema, against *columnar.Schema, set *plan.Set, room int64) *builder {
-	t := &Table{schema: schema, key: set.Key, seed: rand.Uint64(), padded: true}
+	t := &Table{schema: schema, key: set.Key, seed: rand.Uint64(), padded: true, bare: set.Combines}
 	b := &builder{Table: t, room: room, kept: columnar.NewBatch(schema), words: make([][]uint64, len(set.Key))}
 	b.format = key.Of(schema, set.Key, against, against.LeavesOf(nil), t.seed)
 	var columns []int
@@ -101,7 +104,7 @@ func newBuilder(schema, against *columnar.Schema, set *plan.Set, room int64) *bu
 	t.partners.Rows.Expect(int(expected), int(expected*set.RowBytes), int(room/2))
 	for part := range set.Key {
 		if b.format.IsWord(part) {
-			b.words[part] = make([]uint64, 0, int(expected))
+			b.words[part] = huge.Make[uint64](0, int(expected))
 		} else if t.keys == nil {
 			t.keys, b.keyOf = index.NewSet(int(expected)), make([]int32, 0, int(expected))
 		}
@@ -168,6 +171,9 @@ func (b *builder) finish() error {
 	if b.dense == nil {
 		b.hash()
 	}
+	if b.weigh(0, 0); b.bare {
+		return nil
+	}
 	keys := int(b.partners.Padding)
 	if b.padded {
 		b.keyOf, keys = append(b.keyOf, b.partners.Padding), keys+1
@@ -178,20 +184,26 @@ func (b *builder) finish() error {
 	b.partners.Groups = index.NewGroups(b.keyOf, keys, []index.Range{{To: int32(len(b.keyOf))}})
 	b.weigh(0, 0)
 	// The bound so far depends on the batches in which the rows came. It says where a lookup's batches end, so every rank must have the same.
-	b.partners.Widest = 0
-	for row := range b.partners.Rows.Rows() {
-		b.partners.Widest = max(b.partners.Widest, b.partners.Rows.RowSize(row))
-	}
+	b.partners.Widest = b.partners.Rows.WidestFrom(0)
 	return nil
 }
 
 // tryDense completes a table of words if one of the key's columns is dense, and is the only one or has no value twice.
 func (b *builder) tryDense(part int) {
 	d := newDense(b.words[part], index.KeyBytes)
-	if d == nil || len(b.key) > 1 && int(d.len) < len(b.words[part]) {
+	if d == nil || b.bare && len(b.key) == 1 {
+		b.dense = d
 		return
 	}
-	b.keyOf = make([]int32, len(b.words[part]), len(b.words[part])+1)
+	if d.count(); len(b.key) > 1 && int(d.len) < len(b.words[part]) {
+		return
+	}
+	rows := len(b.words[part])
+	if len(b.key) == 1 { // Nothing else needs the words, and each number goes where they have been read.
+		b.keyOf = mem.View[int32](mem.Bytes(b.words[part]))[:rows]
+	} else {
+		b.keyOf = make([]int32, rows, rows+1)
+	}
 	for row, word := range b.words[part] {
 		b.keyOf[row] = d.number(word)
 	}
@@ -240,11 +252,18 @@ func (t *Table) Lookup(l *plan.Lookup, in, out *columnar.Schema, batchBytes int)
 	if l.Pairs && l.Alone.Unmatched && !t.padded {
 		return nil, errors.New("a lookup pads rows, but its set has fields that cannot be NULL")
 	}
+	if t.bare && (l.Pairs || l.Condition != nil) {
+		return nil, errors.New("a lookup needs partners, but its set has only keys")
+	}
 	m, err := pair.New(l, in, t.held, out, batchBytes)
 	return &Lookup{m, t, key.Of(in, l.Key, t.schema, t.key, t.seed).KeysOnly()}, err
 }
 
 // Of returns some rows with their partners.
 func (l *Lookup) Of(in op.Rows) op.Rows {
-	return l.Streamed(in, &l.table.partners, func() pair.Finder { return (&finder{Table: l.table, format: l.format}).find })
+	all := &l.table.partners
+	if l.table.bare {
+		all = nil
+	}
+	return l.Streamed(in, all, func() pair.Finder { return (&finder{Table: l.table, format: l.format}).find })
 }

@@ -30,6 +30,11 @@ func (f *finder) find(b op.Batch, rows []int32, hits *pair.Hits) error {
 	hits.Partners = &f.partners
 	mem.Resize(&f.gathered.Columns, len(b.Columns))
 	switch {
+	case f.dense != nil && f.dense.before == nil:
+		hits.Rows = f.dense.keep(&hits.Rows, f.words(b.Batch, f.dense.part, rows))
+		for i := 0; i < len(hits.Rows) && len(rows) < b.Rows(); i++ {
+			hits.Rows[i] = rows[hits.Rows[i]]
+		}
 	case f.dense != nil:
 		places := f.dense.keep(&hits.Rows, f.words(b.Batch, f.dense.part, rows))
 		numbers := mem.Resize(&hits.Keys, len(places))
