@@ -13,9 +13,13 @@ import (
 
 // drawElements returns sound ones of every kind, and the size that they stand for.
 func drawElements(r *rand.Rand) (src []byte, size int) {
-	for range r.IntN(1 << r.IntN(12)) {
-		n, offset := 1+r.IntN(64), 1+r.IntN(max(min(size, 1<<r.IntN(18)), 1))
-		switch kind := r.IntN(5); {
+	likeNumbers := r.IntN(3) == 0
+	for i := range r.IntN(1 << r.IntN(12)) {
+		n, offset, kind := 1+r.IntN(64), 1+r.IntN(max(min(size, 1<<r.IntN(18)), 1)), r.IntN(5)
+		if likeNumbers && r.IntN(20) > 0 { // Short literals and copies take turns.
+			n, kind = 1+r.IntN(5+i%2*11), i%2*(1+r.IntN(2))
+		}
+		switch {
 		case size == 0 || kind == 0:
 			n = min(n, 60)
 			src = append(src, byte(n-1)<<2)
