@@ -51,7 +51,7 @@ func (p *step) sizes(w work) plan.Sizes {
 		Window:     part(96*crowded, max(scaled(4, 2*plan.MiB, 8*plan.MiB), 2*leastBatch)),
 		BatchRows:  max(4096, 16*p.partitions()),
 		BatchBytes: part(256, max(scaled(64, 512*plan.KiB, 4*plan.MiB), leastBatch)),
-		Pending:    int(min(mostPending(memory), int64(p.partitions())*message)),
+		Pending:    int(min(mostPending(memory), int64(max(p.partitions(), p.ranks()))*message)),
 		Message:    part(256, message),
 		Matchers:   min(part(perMatcher, int64(plan.MostMatchers(memory))), p.matchers(w)),
 		GroupBytes: part(32*crowded, max(scaled(groupsToAShare, 2*plan.MiB, 16*plan.MiB), leastGroup)),

@@ -55,7 +55,7 @@ func (p *step) samplesFor(kind PlanKind) bool {
 
 // canSample is false if no sample could change anything.
 func (p *step) canSample() bool {
-	return p.saved.Ranks > 1 && p.canMatch() && p.Sides[skew.Probe].Rows > 0 && p.seesKeys()
+	return p.saved.Ranks > 1 && p.FewBuckets == 0 && p.canMatch() && p.Sides[skew.Probe].Rows > 0 && p.seesKeys()
 }
 
 // seesKeys reports whether a sampling round could read or compute the keys of both sides.

@@ -1,15 +1,18 @@
 package planner
 
 import (
+	"math"
+
 	"lockstep"
 	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
 )
 
 // attend settles which ranks the next round has, and their splits.
 func (p *step) attend() {
-	a, buckets := schedule.Attendance{Ranks: p.saved.Ranks, Least: p.leastRanks()}, p.Progress.Set.Buckets
+	a, buckets := schedule.Attendance{Ranks: p.saved.Ranks, Least: p.leastRanks(), Buckets: p.FewBuckets}, p.Progress.Set.Buckets
 	for _, rank := range p.saved.Absent {
 		a.Absent.Add(int(rank))
 	}
@@ -18,6 +21,24 @@ func (p *step) attend() {
 	if buckets != 0 && buckets != p.Progress.Set.Buckets { // The grids were for other partitions.
 		p.Grids, p.Estimates.Grids, p.Spread, p.Spreads, p.NeedsSampling = nil, nil, skew.Spread{}, 0, p.canSample()
 	}
+}
+
+// fewBuckets returns how many buckets a small set should have, each on a rank of its own, or zero if all ranks should hold it.
+// Every rank exchanges a message with every holder, however little they have for each other. So the holders are as many as
+// make an all-to-all among themselves worth its calls. See journal/four-thousand-ranks.md.
+func (p *step) fewBuckets() int {
+	const worthACall, least = 8 * plan.KiB, 4 * place.Cut
+	build, probe := &p.Sides[skew.Build], &p.Sides[skew.Probe]
+	// Heavy keys are spread over partitions, a sort's ranges are its files, and a set that outlasts its step is held with others.
+	isLookup, isGrouping := p.joins() && !p.samplesFor(p.Plan), !p.joins() && p.Combines
+	if !isLookup && !isGrouping || !p.hasSink() || len(p.Kept) > 0 {
+		return 0
+	}
+	bytes := p.Held*build.RowBytes + p.passed(skew.Probe)*(probe.Pilot.KeyBytes+build.RowBytes)
+	if buckets := max(place.Cut*int(math.Ceil(math.Sqrt(bytes/worthACall)/place.Cut)), least); 2*buckets <= p.ranks() {
+		return buckets
+	}
+	return 0
 }
 
 // ranks returns how many get work.

@@ -74,6 +74,10 @@ func (p *step) takeOverflow(o plan.Overflow) taken {
 	if p.spec.Sets[o.Set].BroadcastPipe != nil {
 		return taken{shortage: &flow.Shortage{Set: o.Set, Footprint: need}}
 	}
+	if p.FewBuckets > 0 { // The set is far larger than it was taken for.
+		p.FewBuckets = 0
+		return taken{anew: true}
+	}
 	t := taken{anew: work.Action == plan.Filling && work.Set == flow.Own}
 	others := min(p.budget().Estimated-p.footprint(o.Set), need)
 	if t.anew { // The rest of the table is yet to come.

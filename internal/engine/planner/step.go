@@ -73,7 +73,9 @@ type step struct {
 	Spreads    int
 	LargeWaves bool
 	// NeedsAll says that the ranks have had no room for each other's buckets.
-	NeedsAll     bool
+	NeedsAll bool
+	// FewBuckets is as in a schedule.Attendance.
+	FewBuckets   int
 	HasEmptyFile bool
 
 	job    *setting
@@ -213,6 +215,9 @@ func (p *step) begin(expected *cardinality.Estimate) {
 	}
 	if p.choose(); p.writesOutput() && p.job.Output.Written == 0 {
 		p.job.Output.Unique, p.job.Output.Repeated = p.plainStrings(e)
+	}
+	if p.FewBuckets = p.fewBuckets(); p.FewBuckets > 0 {
+		p.attend()
 	}
 }
 

@@ -11,6 +11,7 @@
 package schedule
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -60,12 +61,14 @@ type Attendance struct {
 	Absent plan.Ranges
 	// Least is how many ranks it takes to hold the set. If fewer are there, absent ones get work too.
 	Least int
+	// Buckets, if not zero, is how many a set that is not begun gets. Otherwise it gets a partition for each rank.
+	Buckets int
 }
 
 // Attend settles who is Away in the next round, and gives the others splits of both tables. It may be called again before Plan.
 func (p *Progress) Attend(a Attendance, sources [2]Source) {
 	if !p.Begun() {
-		if p.Set = (Set{Buckets: a.Ranks * place.Cut}); !p.Shape.NoDeciding {
+		if p.Set = (Set{Buckets: cmp.Or(a.Buckets, a.Ranks*place.Cut)}); !p.Shape.NoDeciding {
 			p.Set.Undecided = plan.Below(p.Set.Buckets)
 		}
 	}
