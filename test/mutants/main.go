@@ -47,8 +47,8 @@ const (
 	stream   = "internal/engine/op/lookup/stream.go"
 	wave     = "internal/engine/op/lookup/wave.go"
 	serve    = "internal/engine/op/lookup/serve.go"
-	// These have second servers, pages, merged requests and kept answers on every run, and no match flags. The lookup must fail before it gives a wrong row.
-	asking = "./internal/engine/op/lookup -run TestAnswersAndFlags.*/(without_flags|merged)"
+	// These have second servers, pages and kept answers on every run, and no match flags. The lookup must fail before it gives a wrong row.
+	asking = "./internal/engine/op/lookup -run TestAnswersAndFlags.*/without_flags"
 	// These jobs are aimed at no bug. Some must fail or recover, and none may commit wrong rows.
 	drawn     = "-C test ./pairs -parallel=16"
 	manyDrawn = drawn + " -seeds=2000 -failfast -timeout=1h"
@@ -98,8 +98,6 @@ var mutants = []mutant{
 		"if found.Len() > 9 && found.Places[0] != found.Places[1] { found = found.Slice(1, found.Len()) }\nn, size := a.fit(found.Rows)", asking},
 	{1, "drawn: swap two keys' numbers when second servers are asked", stream, marshalPart, marshalPart + swapTwo, drawn},
 	{1, "drawn: drop the last key of each part of a page that is asked again", stream, marshalPart, dropLast + marshalPart, drawn},
-	{1, "lookup: swap two keys' numbers in a merged request", "internal/engine/op/lookup/lookup.go", "\t\ts, q := streams[i], questions[i]\n",
-		"s, q := streams[i], questions[i]\nif n := q.numbers; len(n) > 2 { n[1], n[2] = n[2], n[1] }\n", asking},
 	{1, "drawn: tell the keys of another morsel", fill, "Keys: asked[m.Span]", otherKeys, manyDrawn},
 	{1, "drawn: end batches by the worker's memory", fill, "plan.PageBytes(z.PlannedFor, planned)", "l.PageBytes / planned", manyDrawn},
 	{1, "drawn: lose one saved flag", flags, "t.Matched.Set(numbers...)", "t.Matched.Set(numbers[min(len(numbers), 1):]...)", drawn},

@@ -25,7 +25,6 @@ type Round interface {
 	Ranks() int
 	Call(ctx context.Context, to lockstep.Rank, request []byte) ([]byte, error)
 	Missing(lockstep.Rank) bool
-	Incarnation(lockstep.Rank) uint64
 }
 
 // A Kind is the first byte of a request, and picks its handler.
@@ -36,9 +35,6 @@ const (
 	Fill   Kind = 'f'
 	Lookup Kind = 'l'
 	Sample Kind = 's'
-	// These carry others: see merged.go.
-	toCorner   Kind = 'c'
-	fromCorner Kind = 'm'
 )
 
 // A Handler answers requests, which it gets without their Kind. It may run twice for one. Its error is that of its own rank's step.
@@ -48,14 +44,11 @@ type Handler func(ctx context.Context, from int, request []byte) (reply []byte, 
 type Asker struct {
 	// Planned is how long the round should take. It is set before the first request.
 	Planned time.Duration
-	// Columns is the width of the grid, if calls are forwarded at its corners. It is set before the first request is made or served.
-	Columns int
 	// Latency returns what a request takes however small it is, if that is long. It is set before the first request.
 	Latency func() time.Duration
 
 	round    Round
 	handlers map[Kind]Handler
-	corner   corner
 
 	mu       sync.Mutex
 	waiting  []*Request
@@ -68,9 +61,7 @@ type Asker struct {
 
 // New returns the Asker of a round.
 func New(r Round) *Asker {
-	a := &Asker{Latency: func() time.Duration { return 0 }, round: r, corner: corner{topics: map[Topic]*topic{}}, late: map[int]bool{}, copies: map[cause]*tally{}}
-	a.handlers = map[Kind]Handler{toCorner: a.serveBundle, fromCorner: a.serveBatch}
-	return a
+	return &Asker{Latency: func() time.Duration { return 0 }, round: r, handlers: map[Kind]Handler{}, late: map[int]bool{}, copies: map[cause]*tally{}}
 }
 
 // Rank returns this rank.

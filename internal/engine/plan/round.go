@@ -54,8 +54,6 @@ type Work struct {
 	Rows   int64
 	// Tags is the sum of those morsels' Tags. Whoever has fetched them all can so tell that it has got no others.
 	Tags uint64 `json:",omitempty"`
-	// Expected is about how many rows a Filling brings to all of its set's buckets.
-	Expected float64 `json:",omitempty"`
 	// Remaking is about how long a rank needs for one morsel of a Filling, beside its own work.
 	Remaking time.Duration `json:",omitempty"`
 	// ID names a Filling or a Reflagging. Two rounds have the same only if its morsels give the same pieces in both.

@@ -257,7 +257,6 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	task.Query = p.query()
 	for i, w := range task.Work {
 		if set := task.Query.Sets[w.Set]; w.Action == plan.Filling {
-			task.Work[i].Expected = set.Rows * float64(w.Rows) / float64(p.Sides[set.Side].Rows)
 			task.Work[i].Remaking = p.remaking(set.Side, &w)
 		}
 	}

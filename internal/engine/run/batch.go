@@ -95,7 +95,7 @@ func (b *batch) run() error {
 	b.sink.Lock()
 	defer b.sink.Unlock()
 	for _, l := range b.chain {
-		l.Begin(!b.own, func(m split.Span, w lookup.Wave) { b.answered(l, m, w) })
+		l.Begin(func(m split.Span, w lookup.Wave) { b.answered(l, m, w) })
 		defer l.End()
 	}
 	stage := Stage{Source: entirely{b.source}, Legs: b.legs(b.stages[b.Work[b.at].Stage], b.own), Sink: b}

@@ -74,7 +74,6 @@ func (f *filler) describe(ctx context.Context) shuffle.Fill {
 	w, own, z := &f.Work[f.at], f.share.Morsels[f.at], f.sizes()
 	stage, fill := f.stages[w.Stage], shuffle.Fill{
 		ID: w.ID, Tags: w.Tags, Name: "rows", Set: f.sets[w.Set].Set, Remaking: w.Remaking, Away: slices.Collect(f.Away.All), Unasked: w.Again == nil && !f.newcomer, Progress: f.advancing(own),
-		Bytes: cmp.Or(w.Expected, float64(w.Rows)) * f.sets[w.Set].RowBytes,
 		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Wave: z.LargestWave(), Compress: z.Compress},
 	}
 	var asked map[split.Span]*key.Keys

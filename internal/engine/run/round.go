@@ -129,7 +129,7 @@ func (s *rankRound) open() (err error) {
 		s.forgetSets()
 	}
 	s.newcomer, s.fetcher = s.LateStart > 0 && s.round.Elapsed() > s.LateStart || s.round.Replaying(), s.newFetcher()
-	s.asker.Planned, s.asker.Columns, s.asker.Latency = s.Takes, s.round.GridColumns(), s.round.Latency
+	s.asker.Planned, s.asker.Latency = s.Takes, s.round.Latency
 	return s.openQuery()
 }
 

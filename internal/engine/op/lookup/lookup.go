@@ -82,8 +82,7 @@ type Lookup struct {
 	batch   *columnar.Batch   // for the answers of the wave that is asking
 	scratch op.Spares[[]byte] // for marshalling keys
 
-	// alone and report are what Begin was given.
-	alone  bool
+	// report is what Begin was given.
 	report func(split.Span, Wave)
 
 	answerers chan *answerer
@@ -130,10 +129,7 @@ func New(ctx context.Context, c Config) *Lookup {
 }
 
 // Begin comes before some morsels are applied. answered is called for each, before its rows can be read.
-// alone says that the other ranks are not at morsels of their own at the same time, so that there is nothing to merge with.
-func (l *Lookup) Begin(alone bool, answered func(split.Span, Wave)) {
-	l.alone, l.report = alone, answered
-}
+func (l *Lookup) Begin(answered func(split.Span, Wave)) { l.report = answered }
 
 // End comes after them, and lets go of the last one's answers.
 func (l *Lookup) End() { l.last, l.report = nil, nil }
@@ -192,12 +188,8 @@ func (l *Lookup) ask(ctx context.Context, streams []*stream) error {
 		siblings.Grace = gracePerRank * time.Duration(l.Asker.Ranks())
 	}
 	running, ctx := errgroup.WithContext(ctx)
-	if l.merges(streams) {
-		running.Go(func() error { return l.askMerged(ctx, running, siblings, streams) })
-		return running.Wait()
-	}
 	for _, s := range streams {
-		running.Go(func() error { return s.run(ctx, siblings, siblings.Request()) })
+		running.Go(func() error { return s.run(ctx, siblings) })
 	}
 	return running.Wait()
 }
@@ -208,42 +200,4 @@ func (l *Lookup) keyAnswerBytes() float64 {
 		return l.Buckets.Set.RowBytes + stepBytes
 	}
 	return stepBytes
-}
-
-// merges reports whether a wave's answers should be small enough to merge. A corner holds as many as an asker does, so they must leave it room.
-func (l *Lookup) merges(streams []*stream) bool {
-	keys := 0
-	for _, s := range streams {
-		keys += len(s.numbers)
-	}
-	return !l.alone && l.Asker.Merges() && float64(keys)*(l.keyAnswerBytes()+keyBytes) <= float64(len(streams)*min(ask.SmallReply, l.page/2))
-}
-
-// askMerged asks for each stream's first page in bundles, and runs those that need more.
-func (l *Lookup) askMerged(ctx context.Context, running *errgroup.Group, siblings *ask.Group, streams []*stream) (err error) {
-	questions, requests, limit := make([]question, len(streams)), make([]ask.Parcel, len(streams)), min(l.page, ask.LargestMerged)
-	for i, s := range streams {
-		if questions[i], err = s.next(s.keysFor(limit), limit, false); err != nil {
-			return err
-		}
-		requests[i] = ask.Parcel{Rank: s.Owner, Data: questions[i].data}
-	}
-	topic := ask.Topic{Kind: ask.Lookup, Number: uint64(l.link)<<32 | uint64(l.waves)}
-	return siblings.Merged(ctx, topic, requests, func(i int, asking *ask.Request, data []byte) error {
-		s, q := streams[i], questions[i]
-		if data != nil {
-			r, err := check(data, s.Owner)
-			if err == nil {
-				err = s.take(ctx, q, []answer{{q.numbers, r}}, true)
-			}
-			if err == nil && s.isAnswered() {
-				siblings.Answered(asking)
-				return nil
-			} else if err != nil && !errors.Is(err, ask.ErrDeclined) {
-				return err
-			}
-		}
-		running.Go(func() error { return s.run(ctx, siblings, asking) })
-		return nil
-	})
 }

@@ -83,8 +83,6 @@ type trial struct {
 	room      int64
 	// flagless says that no bucket keeps match flags, so owners do not compare the keys that they hear.
 	flagless bool
-	// columns is the width of the grid, if small requests are to be merged.
-	columns int
 	// These, if not nil, are applied to every message on its way.
 	changeRequest func(*request)
 	changeReply   func(*reply)
@@ -158,8 +156,7 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 		Format:  x.set.Format,
 		Matcher: matcher, Buckets: buckets, Asker: ask.New(r), Answerers: 2, Mark: func(plan.Mark) {},
 	})
-	l.Asker.Columns = x.columns
-	l.Begin(false, func(split.Span, Wave) {})
+	l.Begin(func(split.Span, Wave) {})
 	silence := x.asking.Wait
 	if x.heirsDecline {
 		silence = sync.OnceFunc(func() { time.Sleep(3 * ask.Patience) })
@@ -268,7 +265,6 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 		"those without pairs": {answersBeforeLate: 1, firstWave: 100},
 		"without pairs":       {answersBeforeLate: 1},
 		"without flags":       {pairs: true, answersBeforeLate: 20, firstWave: 100, flagless: true},
-		"merged requests":     {pairs: true, answersBeforeLate: 20, firstWave: 40, flagless: true, columns: 2},
 		"heirs out of room":   {pairs: true, answersBeforeLate: 20, heirsDecline: true},
 	} {
 		t.Run(name, func(t *testing.T) {

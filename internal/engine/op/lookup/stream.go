@@ -109,8 +109,8 @@ func (s *stream) keysFor(limit int) int {
 	return len(s.numbers)
 }
 
-func (s *stream) run(ctx context.Context, siblings *ask.Group, asking *ask.Request) error {
-	for insists := false; ; {
+func (s *stream) run(ctx context.Context, siblings *ask.Group) error {
+	for asking, insists := siblings.Request(), false; ; {
 		q, err := s.next(cmp.Or(s.most, s.keysFor(s.page)), s.page, insists)
 		if err != nil {
 			return err

@@ -3,7 +3,6 @@ package shuffle
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,17 +22,11 @@ func (f *Filling) Fetch(ctx context.Context, buckets split.BucketSpan, each func
 	f.Start()
 	g := f.newFetch(buckets, each)
 	running, ctx := errgroup.WithContext(ctx)
-	var makers []int
 	for i := range f.Morsels {
 		// Each rank begins with the next, so that they do not all turn to the same maker.
-		if maker := (f.asker.Rank() + 1 + i) % len(f.Morsels); g.merges(maker) {
-			makers = append(makers, maker)
-		} else if f.Morsels[maker] > 0 {
+		if maker := (f.asker.Rank() + 1 + i) % len(f.Morsels); f.Morsels[maker] > 0 {
 			g.follow(ctx, running, maker)
 		}
-	}
-	if makers != nil {
-		running.Go(func() error { return g.askMerged(ctx, running, makers) })
 	}
 	err := running.Wait()
 	if err == nil && g.tags != f.Tags {
@@ -52,8 +45,6 @@ type fetch struct {
 	large     *semaphore.Weighted
 	largeSize int64
 	tiers     []tier
-	// small says that replies should be worth merging. A corner holds as many as a fetcher does, so they must leave it room.
-	small bool
 
 	giving chan struct{} // has a token while each is called, so that makers take turns
 	each   func(morsel int64, piece []byte) error
@@ -92,7 +83,6 @@ func (f *Filling) newFetch(buckets split.BucketSpan, each func(int64, []byte) er
 	limit := min(even/int64(max(makers, 1)), largestPage)
 	g := &fetch{Filling: f, each: each, giving: make(chan struct{}, 1), largeSize: large}
 	g.request = request{Fill: f.ID, Partition: uint16(buckets.From / place.Cut), Buckets: mask((1<<buckets.Rows() - 1) << (buckets.From % place.Cut)), Limit: uint32(limit)}
-	g.small = f.asker.Merges() && g.Buckets == allBuckets && f.Bytes > 0 && f.Bytes <= float64(makers*f.Set.Partitions)*float64(min(ask.SmallReply, limit/2))
 	g.large = semaphore.NewWeighted(g.largeSize)
 	for range tiers {
 		siblings := f.asker.Group(f.Name, makers)
@@ -100,39 +90,6 @@ func (f *Filling) newFetch(buckets split.BucketSpan, each func(int64, []byte) er
 		g.tiers = append(g.tiers, tier{siblings, make(chan struct{})})
 	}
 	return g
-}
-
-// merges reports whether the request for a maker's morsel is worth merging.
-func (g *fetch) merges(maker int) bool {
-	_, away := slices.BinarySearch(g.Away, maker)
-	return g.small && len(g.tiers) == 1 && g.Morsels[maker] == 1 && !away
-}
-
-// askMerged asks for the first page of some makers' only morsels in bundles, and goes on to fetch those that have more.
-func (g *fetch) askMerged(ctx context.Context, running *errgroup.Group, makers []int) error {
-	first := func(maker int) request {
-		q := g.firstOf(maker, 0)
-		q.Limit = min(q.Limit, ask.LargestMerged)
-		return q
-	}
-	requests := make([]ask.Parcel, len(makers))
-	for i, maker := range makers {
-		requests[i] = ask.Parcel{Rank: maker, Data: first(maker).marshal()}
-	}
-	return g.tiers[0].siblings.Merged(ctx, ask.Topic{Kind: ask.Fill, Number: g.ID}, requests, func(i int, asking *ask.Request, data []byte) error {
-		next := first(makers[i])
-		if data != nil {
-			p, err := next.check(makers[i], data)
-			if err == nil {
-				err = g.give(p, asking, g.tiers)
-			}
-			if next = p.Next; err != nil || p.State != more {
-				return err
-			}
-		}
-		running.Go(func() error { return g.morsel(ctx, next, asking, g.tiers) })
-		return nil
-	})
 }
 
 // firstOf returns the request for the first page of a maker's nth morsel.

@@ -47,8 +47,6 @@ type Fill struct {
 	Away []int
 	// Remaking is about how long a morsel takes to make again.
 	Remaking time.Duration
-	// Bytes is about the size of all pieces, or zero if that is not known.
-	Bytes float64
 
 	// Unasked says that this rank makes its own morsels for all buckets, before they are asked for.
 	// Otherwise it reads one only when it lacks a piece that somebody wants.

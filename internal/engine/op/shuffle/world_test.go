@@ -142,8 +142,6 @@ func sleep(ctx context.Context, d time.Duration) error {
 func (r *rank) Rank() lockstep.Rank { return lockstep.Rank(r.number) }
 func (r *rank) Ranks() int          { return len(r.ranks) }
 
-func (*rank) Incarnation(lockstep.Rank) uint64 { return 1 }
-
 func (r *rank) Missing(other lockstep.Rank) bool {
 	at := r.ranks[other].diedAt.Load()
 	return at != nil && time.Since(*at) > 800*time.Millisecond
