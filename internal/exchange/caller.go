@@ -33,9 +33,10 @@ type Reply struct {
 type caller struct {
 	*endpoint
 	lanes       *lanes
-	servers     []callsTo // by rank
-	awaited     int       // how many of them have open calls
-	lastQueried int       // the rank at which tick stopped
+	servers     []callsTo     // by rank
+	awaited     int           // how many of them have open calls
+	lastQueried int           // the rank at which tick stopped
+	quietUntil  time.Duration // before which it asks no other
 }
 
 // callsTo is the calls to one rank.
@@ -137,10 +138,11 @@ func (c *caller) restart(to wire.Rank) {
 // tick queries one of the ranks that have been awaited for long, to find a loss that no link has reported. Such
 // a loss is rare, whereas a handler may rightly block for long, so more would only add load.
 func (c *caller) tick() {
-	for tried := 0; c.awaited > 0 && tried < c.Ranks; tried++ {
+	for tried := 0; c.awaited > 0 && c.now >= c.quietUntil && tried < c.Ranks; tried++ {
 		c.lastQueried = (c.lastQueried + 1) % c.Ranks
 		if s := &c.servers[c.lastQueried]; s.open != nil && c.now >= s.queryAt+c.patience(wire.Rank(c.lastQueried)) {
 			c.query(wire.Rank(c.lastQueried))
+			c.quietUntil = c.now + c.queryGap()/queriesPerGap
 			return
 		}
 	}

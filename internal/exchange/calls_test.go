@@ -210,6 +210,24 @@ func TestHandlersThatBlockCostFewFrames(t *testing.T) {
 	}
 }
 
+func TestAJobAsksNoMoreQuestionsForHavingMoreRanksThatWait(t *testing.T) {
+	const seconds, mostPerSecond = 100, 2000
+	for _, ranks := range []int{250, 4000} {
+		m := opened(zero, ranks)
+		for to := wire.Rank(1); int(to) < ranks; to++ {
+			m.Meet(wire.Peer{Rank: to, Incarnation: 1})
+			call(m, to, nil)
+		}
+		m.Frames = nil
+		for now := time.Duration(0); now < seconds*time.Second; now += TickEvery {
+			m.Tick(now)
+		}
+		if rate := ranks * len(m.Frames) / seconds; rate == 0 || rate > mostPerSecond {
+			t.Errorf("%d such ranks would ask %d questions a second", ranks, rate)
+		}
+	}
+}
+
 func TestACallerKnowsWhetherItsReplyCameFromAStatefulHandler(t *testing.T) {
 	for _, size := range []int{1, 4 << 20} {
 		var ranks [2]*Exchange

@@ -26,6 +26,9 @@ const (
 	probeGap = 5 * time.Millisecond
 	// probesPerTick is about the streams that one corner of a large grid carries to a rank.
 	probesPerTick = 32
+	// queriesPerGap bounds a whole job's questions about calls, however many ranks wait. Otherwise a job that
+	// is slow for want of cores would spend more of them on asking why.
+	queriesPerGap = 8
 
 	// farPatience is long since the store's route reports its losses, and a question may cost requests.
 	farPatience = 2 * time.Second

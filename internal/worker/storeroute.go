@@ -23,7 +23,7 @@ func (w *worker) newStoreRoute(memory int64) *storeroute.Route {
 		Job: w.job.In(w.run), Self: w.self, Ranks: w.settings.Ranks, LinkRate: w.settings.LinkRate, Memory: memory,
 		Key:     func(n int64) string { return joblog.ExchangeKey(w.job, w.run, w.self, n) },
 		Tell:    func(pointers []route.Pointer) { w.client.send(control.Up{Pointers: pointers}) },
-		Deliver: w.exchange.Deliver, Lost: w.exchange.Lost,
+		Attempt: w.attempt, Deliver: w.exchange.Deliver, Lost: w.exchange.Lost,
 	})
 }
 

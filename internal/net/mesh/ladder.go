@@ -22,6 +22,9 @@ type ladder struct {
 	paths         *pathFinder
 	tunnels       *tunneler
 	requireDirect bool
+	// storeTrip is how long a frame takes through the store. A route that is late is worth waiting for as long:
+	// in a large job most are only late because workers are busy, and the store would add to their work.
+	storeTrip time.Duration
 }
 
 // advance takes the steps that are due for p. Each step has p woken for its next.
@@ -125,7 +128,7 @@ func (l *ladder) needsRelay(p *peer) bool {
 // isStranded reports whether only the store is left for a neighbour that has no route.
 func (l *ladder) isStranded(p *peer) bool {
 	waited := l.routes.Waited(p.Rank, l.now)
-	return waited > l.timeout(p.Rank) || l.dialer.hasStalled(p) && waited > strandedAfter || !l.tunnels.hasRelays() && l.needsRelay(p)
+	return waited > l.timeout(p.Rank) || l.dialer.hasStalled(p) && waited > strandedAfter+l.storeTrip || !l.tunnels.hasRelays() && l.needsRelay(p)
 }
 
 // tunnelDelay returns how long the better routes to p may take.
@@ -148,7 +151,7 @@ func (l *ladder) timeout(rank wire.Rank) time.Duration {
 	case !p.isRegistered() || l.requireDirect:
 		return joinTime
 	}
-	return l.tunnelDelay(p) + tunnelTime
+	return l.tunnelDelay(p) + tunnelTime + l.storeTrip
 }
 
 // limitWaitForDirect gives up on a peer that stays out of reach for longer than it

@@ -51,6 +51,7 @@ const (
 	leastSlowdown, storeSlowdown = 2, 2
 	weakShare                    = 64       // a rank may use 1/weakShare of its link on weak routes
 	leastBurst                   = 16 << 10 // or so many bytes a second
+	lightRequest                 = 64       // bytes
 	bulkTime                     = 2 * time.Second
 	timingGap                    = 50 * time.Millisecond  // between data and the Timing frame that follows it
 	timingGapPerPeer             = 5 * time.Millisecond   // between two such frames to one neighbour, for each neighbour

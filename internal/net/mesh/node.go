@@ -66,6 +66,9 @@ func newNode(config Config, client *rendezvous.Client) (*node, error) {
 	n.forwarder = newForwarder(c, r, n.routes, n.links, n.fence, config)
 	n.overflow = n.forwarder.overflow
 	n.overflow.isStranded, n.overflow.changed = n.ladder.isStranded, n.retryAll
+	if store := n.overflow.store; store != nil {
+		n.ladder.storeTrip = store.RoundTrip / 2
+	}
 
 	n.status = &status{
 		registered: make(chan struct{}), ready: n.routes.complete,

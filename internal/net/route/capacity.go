@@ -1,6 +1,10 @@
 package route
 
-import "lockstep/internal/proto/wire"
+import (
+	"math"
+
+	"lockstep/internal/proto/wire"
+)
 
 // Capacity says what forwarders and relays can carry, as far as the kinds of NAT show it. A slowdown is how
 // many times as long an all-to-all takes for them as it would on direct links.
@@ -67,7 +71,7 @@ func (c Capacity) relayed() (links float64) {
 
 // Balance leaves the most crowded lines to relays that have the capacity of so many workers' links, until those are as slow as the
 // busiest cones. It reports whether the slowdown is then below the store's, and most frames cross a relay only once. If not, the
-// store takes the lines whose cones would be slower still.
+// store takes all lines whose cones would be slower than the least: every exchange then waits for the store anyway.
 func (c *Capacity) Balance(relays, byStore float64) (relaysSuffice bool) {
 	const least, step = 2, 1.25 // A smaller slowdown is not worth a relay.
 	for c.tolerated = least; c.tolerated < min(byStore, float64(c.Ranks)*step); c.tolerated *= step {
@@ -75,6 +79,8 @@ func (c *Capacity) Balance(relays, byStore float64) (relaysSuffice bool) {
 			return true
 		}
 	}
-	c.tolerated = byStore
+	if c.tolerated = least; math.IsInf(byStore, 1) {
+		c.tolerated = byStore
+	}
 	return false
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Key func(n int64) string
 	// Tell sends pointers to the coordinator.
 	Tell func([]route.Pointer)
+	// Attempt returns the worker's. Nobody wants the frames of an earlier one, which would only hold up the others.
+	Attempt func() wire.Attempt
 	// Deliver and Lost are as in mesh.Config.
 	Deliver func(wire.Frame)
 	Lost    func(wire.Rank)

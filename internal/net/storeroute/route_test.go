@@ -82,6 +82,7 @@ type job struct {
 	workers []*worker
 	deaf    bool // it drops all pointers
 	inline  int  // bytes
+	attempt wire.Attempt
 }
 
 type worker struct {
@@ -115,6 +116,7 @@ func (j *job) start(self wire.Peer) {
 		Job: 7, Self: self, Ranks: len(j.workers), Memory: 1 << 20,
 		Key:     func(n int64) string { return fmt.Sprint(self, n) },
 		Tell:    func(pointers []route.Pointer) { j.passOn(self, pointers) },
+		Attempt: func() (a wire.Attempt) { j.locked(func() { a = j.attempt }); return a },
 		Deliver: func(f wire.Frame) { j.locked(func() { w.frames = append(w.frames, f) }) },
 		Lost:    func(r wire.Rank) { j.locked(func() { w.lost = append(w.lost, r) }) },
 	})

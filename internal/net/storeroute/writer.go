@@ -139,11 +139,12 @@ func (w *writer) isFull() bool {
 
 // cut takes the next object's frames out of the lanes, a lane at a time, since each that it touches costs a read.
 func (w *writer) cut() (parts []part) {
+	attempt := w.config.Attempt()
 	w.do(func() {
 		for size := int64(0); size < w.objectSize && len(w.turns) > 0; {
 			l := w.turns[0]
 			w.turns = w.turns[1:]
-			if p := w.take(l); len(p.frames) > 0 {
+			if p := w.take(l, attempt); len(p.frames) > 0 {
 				parts, size = append(parts, p), size+p.size
 			}
 			if len(l.queue) > 0 {
@@ -157,13 +158,13 @@ func (w *writer) cut() (parts []part) {
 	return parts
 }
 
-// take returns a lane's next frames, and drops those whose receiver has been replaced.
-func (w *writer) take(l *lane) (p part) {
+// take returns a lane's next frames, and drops those whose receiver has been replaced or whose attempt is over.
+func (w *writer) take(l *lane, attempt wire.Attempt) (p part) {
 	n := 0
 	for ; n < len(l.queue) && p.size < w.objectSize; n++ {
 		q := l.queue[n]
 		switch w.waiting -= q.size(); {
-		case q.To.Incarnation >= w.holders[q.To.Rank]:
+		case q.To.Incarnation >= w.holders[q.To.Rank] && (q.Kind == wire.Loss || !q.Attempt.Before(attempt)):
 			p.frames, p.size = append(p.frames, q), p.size+q.size()
 			l.carried[flow{q.From.Rank, q.To.Rank}] = struct{}{}
 		case q.left != nil:
