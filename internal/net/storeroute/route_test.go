@@ -372,3 +372,20 @@ func TestOnlyRanksThatAnswerMakeTheRouteSlowAndAFewHardly(t *testing.T) {
 		}
 	})
 }
+
+func TestFramesOfAnAttemptThatIsOverAreNotCarried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j, now := newJob(t, 64), wire.Attempt{Round: 1, Number: 1}
+		j.locked(func() { j.attempt = now })
+		var left atomic.Int64
+		for _, attempt := range []wire.Attempt{{Round: 1}, now, now.Next()} {
+			f := wire.DataFrame{Batch: payload(0, 63, 0, 100)}.Frame().Addressed(7, j.workers[0].Peer, j.workers[63].Peer)
+			f.Attempt = attempt
+			j.workers[0].Send(f, func() { left.Add(1) })
+		}
+		j.settle()
+		if got := j.workers[63].frames; len(got) != 2 || got[0].Attempt != now || left.Load() != 3 {
+			t.Errorf("%d frames have come, and %d are let go", len(got), left.Load())
+		}
+	})
+}
