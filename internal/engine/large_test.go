@@ -49,3 +49,17 @@ func TestWorkersOfALargeJobSendRowsOf24MiBInOneGiB(t *testing.T) {
 	c.left.padBytes, c.left.fileRows = func(int) int { return 24 * mib }, 1
 	c.check(t, c.start(t, join.Program))
 }
+
+// Rank 2 holds a bucket and rank 3 does not. Both read rows of either table.
+func TestASmallTableOfALargeJobHasFewHoldersAndOutlivesThem(t *testing.T) {
+	const ranks = 128
+	c := trial{args: join.Args{How: join.Full, Plan: join.PlanLookup, MinRounds: 2}, options: locksteptest.Options{
+		Ranks: ranks, Topology: lockstep.TopologyGrid, Kills: []locksteptest.Kill{{Rank: 3, Round: 1, BeforeStep: true}, {Rank: 2, Round: 2, BeforeStep: true}},
+	}}
+	c.left, c.right = sortedTables()
+	c.check(t, c.start(t, altered(func(o *plan.Task) {
+		if buckets := o.Query.Sets[0].Buckets; buckets != ranks/2 {
+			t.Errorf("the table has %d buckets", buckets)
+		}
+	})))
+}
