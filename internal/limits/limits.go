@@ -97,15 +97,24 @@ const (
 // MachineRate is the bytes a second that the machine with the relays is taken to have, in the model of AWS and until a relay is found slow.
 const MachineRate = 12_500_000_000 / 8
 
-// PartInterval is how often each of so many ranks can send a part of its output. It leaves a third of a rank's share of the
-// prefix's writes for its other objects. A small job is paced like one of 1,000, since it may share the prefix with others.
-// Without a known link it is zero, since the store may be a disk.
-func (l Limits) PartInterval(ranks int) time.Duration {
-	const least, forParts = 400 * time.Millisecond, 0.7
+// WriteInterval is how often each of so many ranks can send a large body. It leaves a little of the prefix's writes for small
+// ones, and keeps each of 1,000 ranks to three in any second. Without a known link it is zero, since the store may be a disk.
+func (l Limits) WriteInterval(ranks int) time.Duration {
+	const forLarge = 0.82
 	if l.LinkRate == 0 {
 		return 0
 	}
-	return max(least, time.Duration(float64(ranks)/(forParts*PrefixWrites)*float64(time.Second)))
+	return time.Duration(float64(ranks) / (forLarge * PrefixWrites) * float64(time.Second))
+}
+
+// PartInterval is how often a rank sends a part of its output that is not full. A small job
+// is paced like one of 1,000, since it may share the prefix with others.
+func (l Limits) PartInterval(ranks int) time.Duration {
+	const least = 340 * time.Millisecond
+	if l.LinkRate == 0 {
+		return 0
+	}
+	return max(least, l.WriteInterval(ranks))
 }
 
 const (

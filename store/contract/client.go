@@ -56,6 +56,9 @@ type Limits struct {
 	// crossed the link, so processes that share a prefix should keep within their share of its writes. Full parts do not wait.
 	// It is off because it only delays a process that is alone; workers set it. See journal/paced-writes.md.
 	FlushInterval time.Duration
+	// WriteInterval is the least time between any two large writes to S3, full parts and repeats too. Parts grow so that the link can still be full.
+	// It is off for the same reason. Workers set it to their share of the prefix's writes.
+	WriteInterval time.Duration
 }
 
 // Counts is what a client has asked of its stores. Reads, Writes and Lists

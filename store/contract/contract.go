@@ -91,7 +91,7 @@ type Upload interface {
 	// a few at a time, so that they become durable one after another and not all at the end.
 	ExpectSeals()
 	// CanSeal reports whether, after so many more bytes, there could be a seal that is not the last.
-	// In S3 that takes 5 MiB since the last part, and no part that waits for the FlushInterval.
+	// In S3 that takes 5 MiB since the last part, and unless that is a very large one, no part that waits for the FlushInterval.
 	CanSeal(more int) bool
 	// Seal ends a part. wait returns, once it is durable, what has been written until now as an object
 	// by itself: publishing that leaves out whatever follows. Only one of an upload's seals can be published.

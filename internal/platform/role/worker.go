@@ -103,8 +103,11 @@ func prepare(s *control.Settings, stores *store.Client) {
 		conns = min(conns, descriptors.ForStore(s.Ranks-1))
 	}
 	memory := limits.BudgetOf(s.Memory)
-	interval := limits.Limits{LinkRate: s.LinkRate}.PartInterval(s.Ranks)
-	stores.SetLimits(store.Limits{Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate, Window: firstRequests, FlushInterval: interval})
+	link := limits.Limits{LinkRate: s.LinkRate}
+	stores.SetLimits(store.Limits{
+		Connections: conns, UploadMemory: memory.Uploads, LinkRate: s.LinkRate, Window: firstRequests,
+		FlushInterval: link.PartInterval(s.Ranks), WriteInterval: link.WriteInterval(s.Ranks),
+	})
 	if collector.Pace(s.Memory >= roomyMemory); s.Memory < roomyMemory {
 		forgetConstants()
 	}

@@ -49,6 +49,7 @@ type Summer interface {
 type Upload struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	client  *request.Client
 	budget  *request.Budget
 	Sink    sink
 	key     string
@@ -84,7 +85,7 @@ var (
 // NewUpload returns an Upload that sends its parts to a sink. sums may be nil.
 func NewUpload(ctx context.Context, c *request.Client, key string, to sink, sums Summer) contract.Upload {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &Upload{ctx: ctx, cancel: cancel, budget: c.Budget.Load(), Sink: to, sums: sums, key: key, hash: xxh3.New()}
+	return &Upload{ctx: ctx, cancel: cancel, client: c, budget: c.Budget.Load(), Sink: to, sums: sums, key: key, hash: xxh3.New()}
 }
 
 func (u *Upload) Write(p []byte) (int, error) {
@@ -210,8 +211,9 @@ func (u *Upload) write(p Part, t *transfer, start time.Time, inLane bool) (err e
 		err = request.Sleep(u.ctx, delay)
 	}
 	if err == nil && inLane {
-		if err = u.budget.Lanes.Take(u.ctx, false); err == nil {
-			defer u.budget.Lanes.Give()
+		var leave func()
+		if leave, err = u.client.EnterLane(u.ctx, u.budget); err == nil {
+			defer leave()
 		}
 	}
 	if close(t.started); err != nil {
@@ -234,7 +236,8 @@ func (u *Upload) ExpectSeals() {
 func (u *Upload) CanSeal(more int) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return !u.full && u.buffered()+int64(more) >= u.Sink.LeastPart() && time.Until(u.due) <= u.budget.FlushInterval
+	size := u.buffered() + int64(more)
+	return !u.full && size >= u.Sink.LeastPart() && (size >= request.LargestPart || time.Until(u.due) <= u.budget.FlushInterval)
 }
 
 func (u *Upload) Seal(last bool) func() (contract.Staged, error) {
@@ -249,7 +252,7 @@ func (u *Upload) seal(last bool) func() (contract.Staged, error) {
 	u.full = u.full || last
 	if u.buffered() > 0 || u.latest == nil {
 		delay := time.Until(u.due)
-		if u.full = u.full || u.buffered() < u.Sink.LeastPart(); u.full {
+		if u.full = u.full || u.buffered() < u.Sink.LeastPart(); u.full || u.buffered() >= request.LargestPart {
 			delay = 0
 		}
 		if u.ctx.Err() != nil { // Abort has dropped what was buffered.

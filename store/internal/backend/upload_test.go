@@ -175,3 +175,23 @@ func TestSealsBecomeDurableInTurnAndKeepTheInterval(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeWaveAndItsSealAreOnePartWhateverWaitsBeforeIt(t *testing.T) {
+	spurts, data := []int{6, 6, 85, 60}, make([]byte, 157<<20)
+	synctest.Test(t, func(t *testing.T) {
+		to, rest := &slowSink{T: t, written: data}, data
+		limits := contract.Limits{LinkRate: 625e6 / 8, UploadMemory: 512 << 20, FlushInterval: 340 * time.Millisecond}
+		u := NewUpload(t.Context(), request.NewClient(limits), "key", to, nil)
+		u.ExpectSeals()
+		for _, size := range spurts {
+			if _, _ = u.Write(rest[:size<<20]); !u.CanSeal(0) {
+				t.Errorf("%d MiB cannot be sealed", size)
+			}
+			u.Seal(false)
+			rest = rest[size<<20:]
+		}
+		if _, err := u.Finish(); err != nil || to.mebibytes != [16]int64{6, 6, 85, 60} {
+			t.Errorf("the parts have %v MiB: %v", to.mebibytes, err)
+		}
+	})
+}

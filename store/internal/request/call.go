@@ -199,6 +199,11 @@ func EarlierTries(ctx context.Context) int {
 // send runs a try, once it has room in its window and a connection.
 func (c *Call[T]) send(ctx context.Context, w *Watch) (value T, err error) {
 	k, isRepeat := c.Kind, EarlierTries(ctx) > 0
+	if b := k.client.Budget.Load(); k.isWrite() && c.Size >= LeastFlushed(b.PartSize) {
+		if err := b.turns.await(ctx, isRepeat); err != nil {
+			return value, err
+		}
+	}
 	leave, err := k.window.enter(ctx, k.client.Budget.Load().Connections, isRepeat)
 	if err != nil {
 		return value, err

@@ -58,8 +58,10 @@ const (
 	SmallestPart = 5 << 20
 	// ConnectionRate is the bytes a second of one connection to S3.
 	ConnectionRate = 80e6
-	// largestPart is what one connection carries in partTime, however fast the link.
-	largestPart = 52 << 20
+	// fastestWriter is about the bytes a second that the largest function encodes.
+	fastestWriter = 3 * ConnectionRate
+	// LargestPart is what one connection carries in partTime, however fast the link.
+	LargestPart = 52 << 20
 	// defaultPart is for a link whose rate is not known.
 	defaultPart = 16 << 20
 	// SpanSize is how much of a file one copy rechecks. It takes S3 1.3 s. Smaller spans would be held up by its limit on writes instead.
@@ -77,6 +79,7 @@ type Budget struct {
 	Lanes         PrioritySemaphore   // for the parts of those: a few fill the link, and more would only delay the first
 	OnePart       bool                // is all that there is memory for, so none is filled while one is sent
 	FlushInterval time.Duration
+	turns         turns
 	rate          float64 // of the link, or zero
 }
 
@@ -107,7 +110,9 @@ func NewClient(l contract.Limits) *Client {
 func (c *Client) SetLimits(l contract.Limits) {
 	connections, memory := cmp.Or(l.Connections, defaultConnections), cmp.Or(l.UploadMemory, defaultUploadMemory)
 	// There is memory for two parts to be sent while a third is filled.
-	size := min(cmp.Or(int64(float64(l.LinkRate)*partTime.Seconds()), defaultPart), memory/3, largestPart)
+	size := min(cmp.Or(int64(float64(l.LinkRate)*partTime.Seconds()), defaultPart), LargestPart)
+	// Where writes are scarce, a part must have what the link carries until the next may go.
+	size = min(max(size, int64(min(float64(l.LinkRate), fastestWriter)*l.WriteInterval.Seconds())), memory/3)
 	size = max(size-size%ChunkSize, SmallestPart)
 	longest := size + (LeastFlushed(size)+ChunkSize-1)/ChunkSize*ChunkSize
 	if longest > memory/3 {
@@ -115,7 +120,7 @@ func (c *Client) SetLimits(l contract.Limits) {
 	}
 	sealed := longest
 	if memory >= 3*SmallestPart {
-		sealed = max(longest, 2*SmallestPart)
+		sealed = max(longest, 2*SmallestPart, min(2*size, memory/3/ChunkSize*ChunkSize)) // so that a wave and its seal are one write
 	}
 	lanes := connections
 	if l.LinkRate > 0 {
@@ -129,6 +134,7 @@ func (c *Client) SetLimits(l contract.Limits) {
 		PartBytes: semaphore.NewWeighted(max(memory-longest, sealed)), LongestPart: longest,
 		LongestSealed: sealed, Lanes: newPrioritySemaphore(lanes),
 		OnePart: memory < 2*size, FlushInterval: l.FlushInterval, rate: float64(l.LinkRate),
+		turns: turns{interval: l.WriteInterval, first: newPrioritySemaphore(1)},
 	})
 }
 

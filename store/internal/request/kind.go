@@ -2,6 +2,7 @@ package request
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	// throughputMemory is how long a throughput is remembered, in the time of all tries together.
 	// So one try that crawls is overdue before its rate has become usual, and many that slow down together are not.
 	throughputMemory = time.Second
+	// A link that has lately carried burstAbove times its rate is in a burst.
+	burstAbove = 1.3
 	// A hedge takes a token, or two if it copies a large body. The bucket fills with time, so that
 	// a try that is stuck always gets its hedge, and with answers, so that a caller of thousands has enough.
 	mostTokens, tokensPerSecond, tokensPerAnswer = 3, 0.5, 0.1
@@ -37,9 +40,12 @@ type Kind struct {
 	waits      []time.Duration // the last 24 that it has learned
 	UsualWait  time.Duration   // a guess, until there are any
 	throughput float64         // of all tries together, in bytes a second
+	carried    float64         // the same, even where that is more than the link's rate
 	spent      float64         // tokens
 	refilled   time.Time
 }
+
+func (k *Kind) isWrite() bool { return k.counter == &k.client.Writes }
 
 // learn takes in the longest silence of a try that came to a good end.
 func (k *Kind) learn(wait time.Duration) {
@@ -52,11 +58,39 @@ func (k *Kind) learn(wait time.Duration) {
 
 // threshold is the lag at which a try with a body of this size is overdue. It includes half the time that a copy
 // would take at its share of the link, so a part is left alone for as long as others keep the link busy.
+// But one that has room for a copy gets it at once.
 func (k *Kind) threshold(size int64) time.Duration {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	copying := float64(size*k.running.Load()) / k.client.Budget.Load().usableRate()
+	if k.isWrite() && k.hasRoom() {
+		copying = 0
+	}
 	return max(hedgeFactor*k.UsualWait, leastHedgeDelay) + Seconds(copying/2)
+}
+
+// hasRoom reports whether one more try would take nothing from the others: the link is in a burst, or faster than all their connections. It needs k.mu.
+func (k *Kind) hasRoom() bool {
+	rate := k.client.Budget.Load().rate
+	return rate > 0 && (k.carried > burstAbove*rate || float64(k.running.Load()+1)*ConnectionRate <= rate)
+}
+
+// EnterLane returns once a part of a sealed upload may be sent: when it has one of the budget's Lanes, or the link has room for more.
+func (c *Client) EnterLane(ctx context.Context, b *Budget) (leave func(), _ error) {
+	for k := c.Uploading; ctx.Err() == nil; {
+		waiting, stop := context.WithTimeout(ctx, ReviewInterval)
+		err := b.Lanes.Take(waiting, false)
+		if stop(); err == nil {
+			return b.Lanes.Give, nil
+		}
+		k.mu.Lock()
+		hasRoom := k.hasRoom()
+		k.mu.Unlock()
+		if hasRoom {
+			return func() {}, nil
+		}
+	}
+	return nil, context.Cause(ctx)
 }
 
 // timeout is the silence at which a try is cut off. It doubles with each of the call's
@@ -71,6 +105,7 @@ func (k *Kind) progress(n int64, took time.Duration) time.Duration {
 	defer k.mu.Unlock()
 	all, memory, link := float64(n*max(k.running.Load(), 1)), throughputMemory.Seconds(), k.client.Budget.Load()
 	k.throughput = min(cmp.Or(k.throughput, link.rate)*math.Exp(-took.Seconds()/memory)+all/memory, link.usableRate())
+	k.carried = k.carried*math.Exp(-took.Seconds()/memory) + all/memory
 	return Seconds(all / (paceShare * k.throughput))
 }
 

@@ -3,6 +3,7 @@ package request
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,7 +35,7 @@ func (l *uplink) part(rate float64, wait time.Duration) try {
 	return func(ctx context.Context, w *Watch) (err error) {
 		const step = 64 << 10
 		l.flows.Add(1)
-		for left := largestPart; left > 0 && err == nil; left -= step {
+		for left := LargestPart; left > 0 && err == nil; left -= step {
 			share := linkRate / float64(l.flows.Load())
 			if l.burst.Add(-step) > 0 {
 				share = rate
@@ -50,7 +51,7 @@ func (l *uplink) part(rate float64, wait time.Duration) try {
 // send sends parts, so many at a time, and returns how long that took, and the bytes sent for each that had to be.
 func (l *uplink) send(parts, atOnce int, f try) (time.Duration, float64) {
 	start, c := time.Now(), WithoutValue(l.client.Uploading, f)
-	c.Size = largestPart
+	c.Size = LargestPart
 	var all sync.WaitGroup
 	for range atOnce {
 		all.Go(func() {
@@ -62,7 +63,7 @@ func (l *uplink) send(parts, atOnce int, f try) (time.Duration, float64) {
 		})
 	}
 	all.Wait()
-	return time.Since(start), float64(l.sent.Load()) / float64(parts*largestPart)
+	return time.Since(start), float64(l.sent.Load()) / float64(parts*LargestPart)
 }
 
 const usualWait = 50 * time.Millisecond
@@ -108,5 +109,107 @@ func TestAPartThatStallsOrCrawlsCostsLittleMoreThanASecond(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// buffering is a part that buffers take at once, and that the store reads at a connection's rate.
+func buffering(wait time.Duration) try {
+	return func(ctx context.Context, w *Watch) error {
+		return errors.Join(w.Moved(LargestPart), Sleep(ctx, Seconds(LargestPart/ConnectionRate)+wait))
+	}
+}
+
+func TestAPartThatWaitsInBuffersIsNotSentTwiceAndTeachesNoPatience(t *testing.T) {
+	onUplink(t, func(l *uplink) {
+		clean, _ := l.send(4, 1, buffering(usualWait))
+		if tries := l.client.Writes.Load(); tries != 4 {
+			l.Errorf("4 parts took %d tries", tries)
+		}
+		if took, _ := l.send(1, 1, inOrder(buffering(8*time.Second), buffering(usualWait))); took > clean/2+400*time.Millisecond {
+			l.Errorf("one that stalled took %s, and the others %s each", took, clean/4)
+		}
+	})
+}
+
+func TestAPartThatStallsInABurstIsSentAgainBesideTheOthers(t *testing.T) {
+	onUplink(t, func(l *uplink) {
+		l.burst.Store(1 << 30)
+		var began []time.Time
+		var first atomic.Bool
+		c := WithoutValue(l.client.Uploading, func(ctx context.Context, w *Watch) error {
+			if began = append(began, time.Now()); first.CompareAndSwap(false, true) {
+				return l.part(ConnectionRate, 8*time.Second)(ctx, w)
+			}
+			return l.part(ConnectionRate, usualWait)(ctx, w)
+		})
+		c.Size = LargestPart
+		var others sync.WaitGroup
+		others.Go(func() { l.send(9, 3, l.part(ConnectionRate, usualWait)) })
+		_, err := c.Run(l.Context())
+		if others.Wait(); err != nil || len(began) != 2 || began[1].Sub(began[0]) > Seconds(LargestPart/ConnectionRate)+300*time.Millisecond {
+			l.Errorf("its tries began at %v: %v", began, err)
+		}
+	})
+}
+
+func TestLargeWritesTakeTurnsAndSmallOnesDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 340 * time.Millisecond
+		client, start := NewClient(contract.Limits{LinkRate: linkRate, WriteInterval: interval}), time.Now()
+		began := make(chan time.Duration, 8)
+		write := func(ctx context.Context, size int64, answers ...error) {
+			c := WithoutValue(client.Uploading, func(ctx context.Context, _ *Watch) error {
+				began <- time.Since(start)
+				return answers[EarlierTries(ctx)]
+			})
+			c.Size = size
+			_, _ = c.Run(ctx)
+		}
+		impatient, cancel := context.WithTimeout(t.Context(), interval/2)
+		defer cancel()
+		var all sync.WaitGroup
+		for _, do := range []func(){
+			func() { write(t.Context(), LargestPart, ErrThrottled, nil) },
+			func() { write(impatient, LargestPart, nil) },
+			func() { write(t.Context(), LargestPart, nil) },
+			func() { write(t.Context(), SmallestPart, nil) },
+		} {
+			all.Go(do)
+			synctest.Wait()
+		}
+		all.Wait()
+		close(began)
+		var got []time.Duration
+		for at := range began {
+			got = append(got, at)
+		}
+		if want := []time.Duration{0, 0, interval, 2 * interval}; !slices.Equal(got, want) {
+			t.Errorf("the tries began after %v, not %v", got, want)
+		}
+	})
+}
+
+func TestAPartHasWhatTheLinkCarriesUntilTheNextMayGo(t *testing.T) {
+	size := NewClient(contract.Limits{LinkRate: linkRate, WriteInterval: 1500 * time.Millisecond, UploadMemory: 512 << 20}).Budget.Load().PartSize
+	if seconds := float64(size) / linkRate; seconds < 1.49 || seconds > 1.5 {
+		t.Errorf("a part takes the link %.2f s", seconds)
+	}
+}
+
+func TestOnlyALinkInABurstTakesMorePartsThanItHasLanes(t *testing.T) {
+	for burst, want := range map[int64]bool{0: false, 1 << 30: true} {
+		onUplink(t, func(l *uplink) {
+			l.burst.Store(burst)
+			budget := l.client.Budget.Load()
+			for range budget.Lanes.Size() {
+				_ = budget.Lanes.Take(l.Context(), false)
+			}
+			l.send(3, 3, l.part(ConnectionRate, usualWait))
+			ctx, cancel := context.WithTimeout(l.Context(), time.Second)
+			defer cancel()
+			if _, err := l.client.EnterLane(ctx, budget); (err == nil) != want {
+				l.Errorf("with a burst of %d: %v", burst, err)
+			}
+		})
 	}
 }

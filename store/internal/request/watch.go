@@ -119,7 +119,17 @@ func (w *Watch) Progress() Progress {
 		return Progress{}
 	}
 	silence := time.Since(w.heard)
-	return Progress{w.lag + silence, silence, max(w.longest, silence), w.moving, w.bytes}
+	late := max(silence-w.buffered(), 0)
+	return Progress{w.lag + late, silence, max(w.longest, late), w.moving, w.bytes}
+}
+
+// buffered returns how long S3 may need for bytes that were sent faster than it takes them. Those wait in
+// the buffers of sockets and proxies, so that time is neither a sign of a stall nor a usual wait.
+func (w *Watch) buffered() time.Duration {
+	if !w.kind.isWrite() {
+		return 0
+	}
+	return max(Seconds(float64(w.counted)/ConnectionRate)-w.moving, 0)
 }
 
 // withdraw makes sure that the store never gets the whole of a request with a
