@@ -97,3 +97,35 @@ func TestNoSealLeavesOutRowsThatAreStillBeingEncoded(t *testing.T) {
 		t.Errorf("the job has ended with %v", err)
 	}
 }
+
+func TestAPreparedUploadBecomesTheFirstFileOrNone(t *testing.T) {
+	layout, err := NewLayout(sealedSchema, nil)
+	ct.Check(t, err)
+	for name, c := range map[string]struct {
+		values   []int64
+		position int64
+		number   string
+	}{"used": {[]int64{1, 2}, 7, "-0-"}, "elsewhere": {[]int64{1, 2}, 8, "-1-"}, "without rows": {nil, 7, ""}} {
+		step := func(ctx context.Context, r *lockstep.Round) error {
+			w := NewWriter(ctx, r, layout, Options{Streams: 1, Seals: true, Position: c.position})
+			defer w.Discard()
+			stream := w.NewStream()
+			return errors.Join(w.Prepare(7), stream.Write(batchOf(c.values)), stream.Flush(), <-w.End(nil))
+		}
+		plan := func(_ context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
+			if saved.Round == 0 {
+				return &lockstep.Plan{}, nil
+			}
+			if files := saved.Seals[0].Files; len(files) != min(len(c.values), 1) || len(files) > 0 && !strings.Contains(files[0], c.number) {
+				t.Errorf("%s, the seal has %v", name, files)
+			}
+			return &lockstep.Plan{Commit: true, Keep: []int{0}}, nil
+		}
+		job := locksteptest.Run(t, lockstep.Program{Name: "prepared", Step: step, Plan: plan}, locksteptest.Options{Ranks: 1})
+		_, err := job.Wait()
+		ct.Check(t, err)
+		if got, _ := valuesIn(t, job.Out); !slices.Equal(got, c.values) {
+			t.Errorf("%s, the output has %v", name, got)
+		}
+	}
+}

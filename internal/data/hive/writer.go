@@ -84,6 +84,9 @@ type Writer struct {
 	held   int   // by those
 	last   *file // that was added to
 	ending errgroup.Group
+	// ready, if not nil, is an upload for the first file at readyAt.
+	ready   *lockstep.File
+	readyAt int64
 }
 
 type partition struct {
@@ -191,6 +194,16 @@ func (w *Writer) MoveTo(position int64) {
 	w.options.Position = position
 }
 
+// Prepare begins the upload of the file at some position before it has a row, so that this request does not come together with
+// its first part's. It does nothing unless the Writer's files are sealed. The Writer must be discarded in the end, even after End.
+func (w *Writer) Prepare(position int64) (err error) {
+	if w.seals() {
+		w.ready, err = w.round.OutputIn(w.ctx, "", position, ".parquet")
+		w.readyAt = position
+	}
+	return err
+}
+
 // WriteEmpty gives the output a file with no rows, in the partition of NULLs.
 func (w *Writer) WriteEmpty() error {
 	p, err := w.partitionOf(nil, 0)
@@ -226,6 +239,9 @@ func (w *Writer) Commit() (rows int64, err error) {
 // Discard gives up all files, also those that are durable already. Seals that have been sent stay good.
 func (w *Writer) Discard() {
 	_ = w.ending.Wait()
+	if w.ready != nil {
+		w.ready.Discard()
+	}
 	for _, f := range w.files {
 		if f.out != nil {
 			f.out.Discard()
@@ -261,7 +277,12 @@ func (f *file) begin() (err error) {
 		return nil
 	}
 	w := f.writer
-	if f.out, err = w.round.OutputIn(w.ctx, f.partition.directory, f.position, ".parquet"); err == nil {
+	if w.ready != nil && w.readyAt == f.position {
+		f.out, w.ready = w.ready, nil
+	} else {
+		f.out, err = w.round.OutputIn(w.ctx, f.partition.directory, f.position, ".parquet")
+	}
+	if err == nil {
 		if w.seals() {
 			f.out.ExpectSeals()
 		}

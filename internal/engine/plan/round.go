@@ -32,6 +32,8 @@ type Task struct {
 	// Undecided has, by set, the buckets whose match flags are still needed.
 	Undecided []Ranges `json:",omitempty"`
 
+	// WritesMuch says that each rank's Scanning is expected to fill several parts.
+	WritesMuch bool `json:",omitempty"`
 	// MaxRows is the job's limit on its output, or zero.
 	MaxRows int64 `json:",omitempty"`
 	// A worker that comes over LateStart into the round has others stand in while it gets its buckets. Zero means never.

@@ -91,8 +91,8 @@ func (p *step) waveBytes(w work) float64 {
 	return min(max(part*read/written, smallestWave), most)
 }
 
-// waves cuts a rank's slice of the probe table into so many. The uplink waits for the first,
-// and everything else for the upload of the last, so those are halved if they are large.
+// waves cuts a rank's slice of the probe table into so many. The uplink waits for the first, and everything else
+// for the upload of the last two. So if waves are large there is one more, and those three are smaller.
 func (p *step) waves(slice split.Span, w work) []split.Span {
 	const leastGroups = 2
 	rows, t := p.Sides[skew.Probe].Offsets(), p.tables[skew.Probe]
@@ -100,8 +100,15 @@ func (p *step) waves(slice split.Span, w work) []split.Span {
 	if !p.wantsSmallWaves() || w.waveRows()*t.Stored < p.waveBytes(w)/2 || groups < leastGroups {
 		return waves
 	}
-	waves = append(rows.Divide(waves[0], 2, schedule.NearestEdge), waves[1:]...)
-	return append(waves[:w.waves], rows.Divide(waves[w.waves], 2, schedule.NearestEdge)...)
+	quarters := []int{2, 2}
+	if w.waves > 1 {
+		quarters = slices.Concat([]int{2}, slices.Repeat([]int{4}, w.waves-2), []int{3, 2})
+	}
+	rest, waves := rows.Divide(slice, max(4*w.waves-1, 4), 2*schedule.NearestEdge), nil
+	for _, n := range quarters {
+		waves, rest = append(waves, split.Span{From: rest[0].From, To: rest[n-1].To}), rest[n:]
+	}
+	return waves
 }
 
 const (

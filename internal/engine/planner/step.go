@@ -286,7 +286,8 @@ func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Sh
 		task.Undecided = []plan.Ranges{flow.Own: p.Progress.Set.Undecided}
 		p.planFilter(w, &task.Sizes)
 	}
-	task.LateStart = p.lateStart(w)
+	written, _ := p.written(w)
+	task.LateStart, task.WritesMuch = p.lateStart(w), written > 2*largestWave
 	p.fitOpenPasses(task.Sizes)
 	task.Work, shares = p.Progress.Plan(schedule.Wish{
 		Stages: p.stages(), Reads: [2]bool{p.Phase.reads(skew.Build), p.Phase.reads(skew.Probe)}, Parts: rounds,

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/lookup"
 	"lockstep/internal/engine/op/scan"
+	"lockstep/internal/engine/op/write"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 )
@@ -35,6 +36,8 @@ type batch struct {
 	// out is the output that is open, if any, and note is what its next seal says.
 	out  *output
 	note plan.Seal
+	// prepared, if not nil, is the output for the first morsel.
+	prepared *output
 
 	wavesMu sync.Mutex
 	waves   map[split.Span]lookup.Wave // of the lookup in the step's own set
@@ -98,6 +101,9 @@ func (b *batch) run() error {
 		l.Begin(!b.own, func(m split.Span, w lookup.Wave) { b.answered(l, m, w) })
 		defer l.End()
 	}
+	if err := b.prepare(); err != nil {
+		return b.unlessLeft(b.ctx, err)
+	}
 	stage := Stage{Source: entirely{b.source}, Legs: b.legs(b.stages[b.Work[b.at].Stage], b.own), Sink: b}
 	err := b.unlessLeft(b.ctx, stage.Run(b.ctx, b.morsels))
 	if b.out != nil && err == nil { // It was cut short between two morsels.
@@ -105,12 +111,44 @@ func (b *batch) run() error {
 	} else if b.out != nil {
 		b.out.close()
 	}
+	if b.prepared != nil {
+		b.prepared.close()
+	}
 	for _, t := range b.tasks[b.next:] {
 		if !b.own {
 			b.say(plan.Seal{Says: plan.Dropped, Deal: t.ID})
 		}
 	}
 	return err
+}
+
+// prepare begins the file of a large share while its rows wait for the build. Once they flow, the store's writes are scarce.
+func (b *batch) prepare() error {
+	if !b.own || !b.WritesMuch || len(b.tasks) == 0 || b.stages[b.Work[b.at].Stage].Sink.Write == nil {
+		return nil
+	}
+	out, err := b.open(&b.tasks[0])
+	if err != nil {
+		return err
+	}
+	if err = out.files.(*write.Sink).Prepare(b.tasks[0].Morsel.Position()); err != nil {
+		out.close()
+		return err
+	}
+	b.prepared = out
+	return nil
+}
+
+// open returns an output for the rows from a task on.
+func (b *batch) open(t *plan.Deal) (out *output, _ error) {
+	if out, b.prepared = b.prepared, nil; out != nil {
+		return out, nil
+	}
+	ends := lacks(t.ID)
+	if b.own {
+		ends = func(o *plan.Orders) bool { return o.Quit }
+	}
+	return b.newOutput(b.outer, b.at, !b.own, ends)
 }
 
 // awaitOwn returns once the rank's own rows are sealed as far as they will be, and tells the dealer so.
@@ -183,11 +221,7 @@ func (b *batch) Take(ctx context.Context, at split.PositionSpan, in op.Rows) (er
 func (b *batch) write(ctx context.Context, t *plan.Deal, in op.Rows) (err error) {
 	m := &t.Morsel
 	if b.out == nil {
-		ends := lacks(t.ID)
-		if b.own {
-			ends = func(o *plan.Orders) bool { return o.Quit }
-		}
-		if b.out, err = b.newOutput(b.outer, b.at, !b.own, ends); err != nil {
+		if b.out, err = b.open(t); err != nil {
 			return err
 		}
 		b.note = plan.Seal{Work: b.at, Share: t.Share, Units: plan.Ranges{{From: int(m.From), To: int(m.From)}}}

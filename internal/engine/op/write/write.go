@@ -78,6 +78,14 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 	return s, nil
 }
 
+// Prepare is as a hive.Writer's, for the morsel that will be taken first.
+func (s *Sink) Prepare(first split.PositionSpan) error {
+	if s.position < 0 {
+		return s.files.Prepare(s.position)
+	}
+	return s.files.Prepare(s.position + first.From)
+}
+
 // Take encodes a morsel's rows. After an error the Sink must be discarded.
 func (s *Sink) Take(ctx context.Context, at split.PositionSpan, in op.Rows) error {
 	if s.position >= 0 && at.Rows() > 0 {
