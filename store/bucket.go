@@ -41,6 +41,12 @@ func ReadParts(ctx context.Context, s Store, o Object, parts [][]byte, offset in
 	return s3store.ReadParts(ctx, s, o, parts, offset, full)
 }
 
+// WithConnections returns a context in which a large ranged read of a bucket is n requests at once, and its parts are full only when all are.
+// One connection to S3 carries about 80 MB/s.
+func WithConnections(ctx context.Context, n int) context.Context {
+	return s3store.WithConnections(ctx, n)
+}
+
 // ReadAhead downloads an object in S3, whose Key is its whole URL, and returns when that has ended. Reads of that version through
 // the same [Client] are served from memory as its bytes arrive, until they have taken as many as it has, or ctx ends.
 // If the download fails, they ask the store, and so meet the error themselves.

@@ -148,3 +148,16 @@ func TestAnEarlyDownloadGoesOnButAsksNoMoreOnceItsTimeIsOver(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeReadIsPutTogetherFromSeveralConnections(t *testing.T) {
+	for size, calls := range map[int]int64{3*request.SmallestPart + 5: 3, request.SmallestPart: 1} {
+		ctx, s, o, data := serveOne(t, size+3, breakOff)
+		_ = s.ReadAt(ctx, o, make([]byte, 1), 0) // The first request gets no range.
+		var got []byte
+		parts := slices.Collect(slices.Chunk(make([]byte, size), aheadPart+7))
+		err := ReadParts(WithConnections(ctx, 3), s, o, parts, 3, func(part []byte) { got = append(got, part...) })
+		if err != nil || !bytes.Equal(got, data[3:]) || callsOf(ctx) != 1+calls {
+			t.Errorf("%d of %d bytes came in %d calls: %v", len(got), size, callsOf(ctx)-1, err)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
 
 	"lockstep/store/contract"
 	"lockstep/store/internal/backend"
@@ -140,10 +141,40 @@ func (b *Bucket) readParts(ctx context.Context, o contract.Object, parts [][]byt
 		end := offset + int64(len(parts[i]))
 		data := b.takeAhead(ctx, o, offset, end)
 		if data == nil {
-			return b.rangedRead(o, parts[i:], offset, full).run(ctx)
+			return b.download(ctx, o, parts[i:], offset, full)
 		}
 		parts[i], offset = nil, end
 		full(data)
+	}
+	return nil
+}
+
+type connectionsKey struct{}
+
+// WithConnections implements store.WithConnections, which documents it.
+func WithConnections(ctx context.Context, n int) context.Context {
+	return context.WithValue(ctx, connectionsKey{}, int64(n))
+}
+
+// download takes as many requests as ctx says. Only an object that is pinned to a version can be put together from several.
+func (b *Bucket) download(ctx context.Context, o contract.Object, parts [][]byte, offset int64, full func([]byte)) error {
+	n, _ := ctx.Value(connectionsKey{}).(int64)
+	size := request.TotalSize(parts)
+	if n = min(n, size/request.SmallestPart); n < 2 || o.Version == "" {
+		return b.rangedRead(o, parts, offset, full).run(ctx)
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	for from, each := int64(0), (size+n-1)/n; from < size; from += each {
+		reads.Go(func() error {
+			return b.rangedRead(o, request.Cut(parts, from, each), offset+from, func([]byte) {}).run(ctx)
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for i, p := range parts {
+		parts[i] = nil
+		full(p)
 	}
 	return nil
 }

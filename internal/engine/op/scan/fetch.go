@@ -129,7 +129,9 @@ const (
 	// burstRate is more than the largest worker can decode. More requests at once would only be refused, since all ranks begin together.
 	burstRate = 3 * connectionRate
 	// largestRun leaves a fast link enough requests to fill it.
-	largestRun = 64 * plan.MiB
+	largestRun = 96 * plan.MiB
+	// leastShare is the part of the first run that is worth a connection of its own.
+	leastShare = 12 * plan.MiB
 )
 
 // Add has some inputs fetched, unless ctx has ended by their turn.
@@ -150,15 +152,25 @@ func (f *Fetcher) Start() (wait func()) {
 		for rest := f.inputs; len(rest) > 0; {
 			f.awaitTurn()
 			run := reserveRun(pool, rest)
+			connections := f.connections(run)
 			for _, in := range run {
 				f.due = f.due.Add(time.Duration(float64(in.Bytes) / (leastLinkUse * max(f.rate(), 1)) * float64(time.Second)))
 				f.pending, f.asked = f.pending+in.Bytes, f.asked+in.Bytes
 			}
-			f.requests, rest = f.requests+1, rest[len(run):]
-			running.Go(func() { f.fetch(run) })
+			f.requests, rest = f.requests+connections, rest[len(run):]
+			running.Go(func() { f.fetch(run, connections) })
 		}
 	})
 	return running.Wait
+}
+
+// connections returns how many requests the next run takes. All work waits for the first, so that has as many as fill the link.
+func (f *Fetcher) connections(run []*Input) int {
+	if f.asked > 0 || run[0].Text != nil {
+		return 1
+	}
+	last := run[len(run)-1]
+	return max(int(min(min(f.rate(), burstRate)/connectionRate, float64(last.Offset+last.Bytes-run[0].Offset)/leastShare)), 1)
 }
 
 // reserveRun waits for room for the first of some inputs. It returns that, and those that follow it in its file and have room now.
@@ -190,56 +202,65 @@ func (f *Fetcher) isBusy() bool {
 }
 
 func (f *Fetcher) awaitTurn() {
-	for f.requests == mostFetches || f.isBusy() {
+	for f.requests >= mostFetches || f.isBusy() {
 		var overdue <-chan time.Time
 		if f.requests < mostFetches {
 			overdue = time.After(time.Until(f.due))
 		}
 		select {
 		case a := <-f.arrived:
-			if f.pending -= a.bytes; a.last {
-				f.requests--
-			}
+			f.pending, f.requests = f.pending-a.bytes, f.requests-a.ended
 		case <-overdue:
 			return
 		}
 	}
 }
 
-// An arrival is an input that is ready, and may be the last of its request.
+// An arrival is an input that is ready, with which so many requests have ended.
 type arrival struct {
 	bytes int64
-	last  bool
+	ended int
 }
 
-func (f *Fetcher) fetch(run []*Input) {
+// arrived returns that of the first of what is left of a run.
+func arrived(rest []*Input, connections int) arrival {
+	if len(rest) > 1 {
+		connections = 0
+	}
+	return arrival{rest[0].Bytes, connections}
+}
+
+func (f *Fetcher) fetch(run []*Input, connections int) {
 	first, err, edges := run[0], run[0].err, []int64{run[0].Offset}
+	ctx := store.WithConnections(first.ctx, connections)
 	for _, in := range run {
 		edges = append(edges, in.Offset+in.Bytes)
 	}
 	give := func(view *parquet.View, err error) {
-		in := run[0]
+		in, news := run[0], arrived(run, connections)
 		if in.view, in.err, run = view, err, run[1:]; err != nil {
 			in.room.Release()
 		}
 		close(in.ready)
-		f.arrived <- arrival{in.Bytes, len(run) == 0}
+		f.arrived <- news
 	}
 	if err == nil && first.Text != nil {
 		if err = f.fetchText(run, edges); err == nil {
 			return
 		}
 	} else if err == nil && len(run) == 1 {
-		give(first.table.Load(first.ctx, first.File, edges[0], edges[1]))
+		give(first.table.Load(ctx, first.File, edges[0], edges[1]))
 	} else if err == nil {
 		wanted, want := context.WithCancel(first.ctx)
 		defer want()
 		file := first.File
 		for _, in := range run {
 			file.Deleted = file.Deleted.And(in.Deleted)
-			defer context.AfterFunc(in.wanted, want)()
+			if connections == 1 { // Otherwise the footer comes with the first.
+				defer context.AfterFunc(in.wanted, want)()
+			}
 		}
-		err = first.table.LoadEach(first.ctx, file, edges, wanted.Done(), func(view *parquet.View) { give(view, nil) })
+		err = first.table.LoadEach(ctx, file, edges, wanted.Done(), func(view *parquet.View) { give(view, nil) })
 	}
 	for len(run) > 0 {
 		give(nil, err)

@@ -327,3 +327,23 @@ func TestANodesOwnCopyOfAFileIsNotSaidToHaveChanged(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyTheFirstRunOfAFastLinkTakesSeveralConnections(t *testing.T) {
+	const lambda = 625e6 / 8
+	for name, c := range map[string]struct {
+		Fetcher
+		bytes int64
+		want  int
+	}{
+		"a burst":         {Fetcher{LinkRate: lambda, LinkBurst: 300e6}, 45e6, 3},
+		"a fast link":     {Fetcher{LinkRate: 5 * lambda}, 45e6, 3},
+		"a flat link":     {Fetcher{LinkRate: lambda}, 45e6, 1},
+		"an unknown link": {Fetcher{}, 45e6, 1},
+		"a small run":     {Fetcher{LinkRate: 5 * lambda}, 20e6, 1},
+		"a later run":     {Fetcher{LinkRate: 5 * lambda, asked: 1}, 45e6, 1},
+	} {
+		if got := c.connections([]*Input{{Piece: Piece{Offset: 4, Bytes: c.bytes}}}); got != c.want {
+			t.Errorf("%s has %d connections", name, got)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (f *Fetcher) fetchText(run []*Input, edges []int64) error {
 		waiting = waiting[1:]
 	}
 	return first.table.HoldText(first.ctx, first.File, edges, begun, func() {
-		f.arrived <- arrival{run[0].Bytes, len(run) == 1}
+		f.arrived <- arrived(run, 1)
 		run = run[1:]
 	})
 }
