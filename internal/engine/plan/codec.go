@@ -2,7 +2,6 @@ package plan
 
 import (
 	"math"
-	"slices"
 
 	"lockstep"
 	"lockstep/internal/data/parquet"
@@ -13,15 +12,12 @@ import (
 const zstdShare, searchSeconds = 0.82, 1.5e-9
 
 // Written returns the bytes of an output that has so many with Snappy, and the CPU seconds that the codec takes beyond Snappy's.
-// What an uncompressed output would have is not known, so it counts as Snappy's.
-func Written(c parquet.Codec, withSnappy float64, hasProse bool) (bytes, moreSeconds float64) {
-	switch {
-	case c != parquet.Zstd:
+// Some share of it is prose. What an uncompressed output would have is not known, so it counts as Snappy's.
+func Written(c parquet.Codec, withSnappy, prose float64) (bytes, moreSeconds float64) {
+	if c != parquet.Zstd {
 		return withSnappy, 0
-	case hasProse:
-		return zstdShare * withSnappy, searchSeconds * withSnappy
 	}
-	return zstdShare * withSnappy, 0
+	return zstdShare * withSnappy, searchSeconds * prose * withSnappy
 }
 
 // Zstandard's files cost readers more, so it must spare the links zstdWorth of the job's time. Compressing can use all of a worker's
@@ -48,15 +44,16 @@ func ChooseCodec(job lockstep.Saved, work func(parquet.Codec) []lockstep.Phase) 
 	return parquet.Zstd, "the workers would wait for their links, and have the CPU to write fewer bytes"
 }
 
-// linkSeconds returns how long some phases would wait for the link, if nothing had to be computed.
-func linkSeconds(job lockstep.Saved, phases []lockstep.Phase) float64 {
-	phases = slices.Clone(phases)
-	for i := range phases {
-		phases[i].CPU = 0
+// linkSeconds returns how long a link takes at its steady rate for what some phases write. A burst is no reason
+// to write more: parts then wait for their connections, and for the store's limit on writes.
+func linkSeconds(job lockstep.Saved, phases []lockstep.Phase) (seconds float64) {
+	if job.LinkRate == 0 || job.Directory {
+		return 0
 	}
-	capped := job.Takes(phases...)
-	job.LinkRate = 0
-	return (capped - job.Takes(phases...)).Seconds()
+	for _, p := range phases {
+		seconds += float64(p.Written) / float64(job.LinkRate)
+	}
+	return seconds
 }
 
 // ScratchCodec returns the codec for bytes that a worker with some memory writes for others to read.

@@ -33,6 +33,12 @@ func (p *step) written(w work) (bytes, compressing float64) {
 	if p.writesOutput() {
 		codec = parquet.Codec(p.job.Output.Codec)
 	}
-	hasProse := len(p.tables[skew.Probe].Prose)+len(p.tables[skew.Build].Prose) > 0
-	return plan.Written(codec, p.outputRows(w)*p.outputRowBytes(w.plan), hasProse)
+	var prose, all float64
+	for _, t := range []*Table{p.tables[skew.Build], p.tables[skew.Probe]} {
+		all += t.Stored
+		for _, field := range t.Prose {
+			prose += t.Fields[field].Stored
+		}
+	}
+	return plan.Written(codec, p.outputRows(w)*p.outputRowBytes(w.plan), min(prose/max(all, 1), 1))
 }

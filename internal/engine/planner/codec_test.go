@@ -37,7 +37,8 @@ func TestZstandardIsChosenOnlyWhereTheLinkIsTheLimit(t *testing.T) {
 		"too few cores":               {16, lockstep.Limits{Memory: 1 * plan.GiB, LinkRate: 625 * mbit, Cores: 0.58}, "zstd", "snappy"},
 		"few cores on a slow link":    {16, lockstep.Limits{Memory: 2 * plan.GiB, LinkRate: 120 * mbit, Cores: 1.16}, "zstd", "zstd"},
 		"a machine's few cores":       {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625 * mbit, SharedCores: 8}, "zstd", "snappy"},
-		"a fast link":                 {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 2400 * mbit}, "snappy", "snappy"},
+		"a fast link":                 {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 2400 * mbit}, "zstd", "snappy"},
+		"a very fast link":            {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 25000 * mbit}, "snappy", "snappy"},
 		"a link that is not known":    {16, lockstep.Limits{Memory: 8 * plan.GiB}, "snappy", "snappy"},
 		"an output that crosses none": {16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 120 * mbit, Directory: true}, "snappy", "snappy"},
 		"Lambda's grid":               {1000, lambda(8 * plan.GiB), "zstd", "zstd"},
@@ -45,10 +46,18 @@ func TestZstandardIsChosenOnlyWhereTheLinkIsTheLimit(t *testing.T) {
 	} {
 		for prose, want := range []string{c.want, c.withProse} {
 			p := mainJob(t, c.ranks, c.on)
-			p.tables[skew.Probe].Prose = make([]int, prose)
+			p.tables[skew.Probe].Prose, p.tables[skew.Probe].Fields[0].Stored = make([]int, prose), 85
 			if p.choose(); p.job.Output.Codec != want {
 				t.Errorf("with %s and %d columns of prose it is %s: %s", name, prose, p.job.Output.Codec, p.job.Output.CodecReason)
 			}
 		}
+	}
+}
+
+func TestALittleProseDoesNotCostTheWholeOutputItsZstandard(t *testing.T) {
+	p := mainJob(t, 16, lockstep.Limits{Memory: 8 * plan.GiB, LinkRate: 625e6 / 8, LinkBurst: 300 * plan.MiB, SharedCores: 32, SharedStore: true})
+	p.tables[skew.Probe].Prose, p.tables[skew.Probe].Fields[0].Stored = []int{0}, 20
+	if p.choose(); p.job.Output.Codec != "zstd" {
+		t.Errorf("it is %s: %s", p.job.Output.Codec, p.job.Output.CodecReason)
 	}
 }
