@@ -35,13 +35,17 @@ func CheckNotNested(ctx context.Context, url string) error {
 // CheckNotInOutput refuses a new job anywhere below another job's location, since many readers take every folder for a part of that.
 func CheckNotInOutput(ctx context.Context, s store.Store) error {
 	url := s.URL("")
+	ctx, cancel := context.WithCancel(ctx)
+	var looking errgroup.Group
+	defer func() { cancel(); _ = looking.Wait() }()
+	looking.Go(func() error { return checkNothingAbove(ctx, url) })
 	// Submit refuses a location that may not be read.
 	if begun, err := isHeld(ctx, s); begun || errors.Is(err, fs.ErrPermission) {
 		return nil
 	} else if err != nil {
 		return refusal("cannot use %s for the output: %w", url, err)
 	}
-	return checkNothingAbove(ctx, url)
+	return looking.Wait()
 }
 
 // CheckStillNotInOutput follows Begin. A job above this one lists its location after its claim, so one of the two sees the other.
@@ -105,15 +109,22 @@ func holdsOutput(ctx context.Context, url string) (bool, error) {
 	}
 	// ErrOnlyFolders refuses the job at its own next listing.
 	isClosed := func(err error) bool { return errors.Is(err, fs.ErrPermission) || errors.Is(err, store.ErrOnlyFolders) }
-	if held, err := isHeld(ctx, s); held || err != nil && !isClosed(err) {
-		return held, err
-	}
+	var listed []store.Object
+	var listing errgroup.Group
 	if !path.IsAbs(url) { // A bucket is listed first, so that as a rule no object is asked for that may not be read.
-		if listed, err := s.List(ctx, SuccessKey); isClosed(err) {
-			return false, nil
-		} else if len(listed) == 0 {
-			return false, err
-		}
+		listing.Go(func() (err error) {
+			listed, err = s.List(ctx, SuccessKey)
+			return err
+		})
+	}
+	held, err := isHeld(ctx, s)
+	switch unlisted := listing.Wait(); {
+	case held || err != nil && !isClosed(err):
+		return held, err
+	case isClosed(unlisted):
+		return false, nil
+	case !path.IsAbs(url) && len(listed) == 0:
+		return false, unlisted
 	}
 	m, err := readManifest(ctx, s)
 	if errors.Is(err, fs.ErrPermission) {
