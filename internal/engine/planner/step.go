@@ -75,7 +75,9 @@ type step struct {
 	Spreads    int
 	LargeWaves bool
 	// NeedsAll says that the ranks have had no room for each other's buckets.
-	NeedsAll     bool
+	NeedsAll bool
+	// FewBuckets is as in a schedule.Attendance.
+	FewBuckets   int
 	HasEmptyFile bool
 
 	job    *setting
@@ -220,6 +222,9 @@ func (p *step) begin(expected *cardinality.Estimate) {
 	if p.choose(); p.writesOutput() && p.job.Output.Written == 0 {
 		p.job.Output.Unique, p.job.Output.Repeated = p.plainStrings(e)
 	}
+	if p.FewBuckets = p.fewBuckets(); p.FewBuckets > 0 {
+		p.attend()
+	}
 }
 
 // restart forgets all that the step has done.
@@ -258,7 +263,6 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	task.Query = p.query()
 	for i, w := range task.Work {
 		if set := task.Query.Sets[w.Set]; w.Action == plan.Filling {
-			task.Work[i].Expected = set.Rows * float64(w.Rows) / float64(p.Sides[set.Side].Rows)
 			task.Work[i].Remaking = p.remaking(set.Side, &w)
 		}
 	}

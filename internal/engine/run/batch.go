@@ -98,7 +98,7 @@ func (b *batch) run() error {
 	b.sink.Lock()
 	defer b.sink.Unlock()
 	for _, l := range b.chain {
-		l.Begin(!b.own, func(m split.Span, w lookup.Wave) { b.answered(l, m, w) })
+		l.Begin(func(m split.Span, w lookup.Wave) { b.answered(l, m, w) })
 		defer l.End()
 	}
 	if err := b.prepare(); err != nil {
