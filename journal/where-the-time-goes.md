@@ -63,3 +63,15 @@ They share about 14 GB/s however many they are. We gave them back after this one
 ## Ten workers, and tables far beyond their memory
 
 **The question, written before the machines were borrowed.** A new AWS account may run 10 functions of 3 GB. How near to its links' limit is a join of 1,500M x 450M rows on those? With its spills it needs 260 GB of disk, which one machine of ours does not have.
+
+At 188b17d9 it took **463 s, where the uplinks need 209** for 88 GB of spills and 75 of output. One run, verified, with links of 625 Mbit/s and the store on 17 machines that had room to spare.
+A worker had an upload under way for 70% of the time, waited for peers for 11% and for downloads for 8%, and kept 0.56 of a core busy. There was no tail: the last rank ended a round 0.2 s after the median one.
+
+| | Seconds | Its uplink needs | Why |
+|---|--:|--:|---|
+| Spilling, in 17 rounds | 180 | 113 | A round has 512 MiB, and begins with only downloads and ends with only uploads |
+| 12 parts, each sampled and built | 104 | 0 | A part's rows are read from a spool, exchanged, and saved once more, 18 GB in all |
+| The same parts, looked up | 173 | 96 | Keys and answers are exchanged, although the spill had already divided the rows by key |
+| Publishing and tidying | 6 | 0 | |
+
+So nobody is slow or late. The plan sends 21 GB from each worker for 16, and stops 53 times.
