@@ -64,7 +64,7 @@ They share about 14 GB/s however many they are. We gave them back after this one
 
 **The question, written before the machines were borrowed.** A new AWS account may run 10 functions of 3 GB. How near to its links' limit is a join of 1,500M x 450M rows on those? With its spills it needs 260 GB of disk, which one machine of ours does not have.
 
-At 188b17d9 it took **463 s, where the uplinks need 209** for 88 GB of spills and 75 of output. One run, verified, with links of 625 Mbit/s and the store on 17 machines that had room to spare.
+At 188b17d9 it took **463 s, where the uplinks need 209** for 88 GB of spills and 75 of output. One run, with links of 625 Mbit/s and the store on 17 machines that had room to spare.
 A worker had an upload under way for 70% of the time, waited for peers for 11% and for downloads for 8%, and kept 0.56 of a core busy. There was no tail: the last rank ended a round 0.2 s after the median one.
 
 | | Seconds | Its uplink needs | Why |
@@ -74,4 +74,6 @@ A worker had an upload under way for 70% of the time, waited for peers for 11% a
 | The same parts, looked up | 173 | 96 | Keys and answers are exchanged, although the spill had already divided the rows by key |
 | Publishing and tidying | 6 | 0 | |
 
-So nobody is slow or late. The plan sends 21 GB from each worker for 16, and stops 53 times.
+**That run was not verified:** `verify` refused, since 16 workers of 3 GiB have no room for 450M keys. So such an account cannot yet check what it can join.
+
+Nobody is slow or late. The plan sends 21 GB from each worker for 16, and stops 53 times.
