@@ -74,6 +74,6 @@ A worker had an upload under way for 70% of the time, waited for peers for 11% a
 | The same parts, looked up | 173 | 96 | Keys and answers are exchanged, although the spill had already divided the rows by key |
 | Publishing and tidying | 6 | 0 | |
 
-**That run was not verified:** `verify` refused, since 16 workers of 3 GiB have no room for 450M keys. So such an account cannot yet check what it can join.
+**That run was not verified:** `verify` refused, since 16 workers of 3 GiB have no room for 450M keys. It now takes several rounds if it must, each with a part of the keys.
 
 Nobody is slow or late. The plan sends 21 GB from each worker for 16, and stops 53 times.

@@ -45,13 +45,16 @@ const indexName = "its share of the smaller input's keys, which more workers wou
 // far fewer keys, so it begins with no more bytes than a limit, and grows if it must.
 func newIndex(rows, limit int64) *index {
 	x := new(index)
-	size := int(min(rows*3/2, limit/slotBytes))/len(x.shards) + 16
+	size := int(min(indexBytes(rows), limit)/slotBytes)/len(x.shards) + 16
 	all := newSlots(size * len(x.shards))
 	for i := range x.shards {
 		x.shards[i].slots = all[i*size:][:size]
 	}
 	return x
 }
+
+// indexBytes is the size of an index that need not grow for so many keys.
+func indexBytes(keys int64) int64 { return keys * 3 / 2 * slotBytes }
 
 func newSlots(n int) []slot {
 	slots := make([]slot, n)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"lockstep/internal/programs/verify"
@@ -105,5 +106,36 @@ func TestEachKindOfJoinPassesOnlyAsItself(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestKeysThatDoNotFitTheWorkersAreCheckedInSeveralRounds(t *testing.T) {
+	const n = 200_000
+	var left, right []keyed
+	var full []pair
+	for i := range int64(n + n/2) {
+		row := pair{Key: &i}
+		if i < n {
+			left, row.ID = append(left, keyed{&i, &i}), &i
+		}
+		if i >= n/2 {
+			right, row.RightID = append(right, keyed{&i, &i}), &i
+		}
+		full = append(full, row)
+	}
+	dir := t.TempDir()
+	write(t, dir+"/left.parquet", left)
+	write(t, dir+"/right.parquet", right)
+	job := verify.Job{Left: dir + "/left.parquet", Right: dir + "/right.parquet", On: []string{"key"}, How: "full", Out: dir + "/out"}
+	args, _ := json.Marshal(job)
+	options := locksteptest.Options{Ranks: 2, Args: args, Memory: 8 << 20}
+	commit(t, job.Out, full)
+	if result, err := locksteptest.Run(t, verify.Program, options).Wait(); err != nil || !strings.Contains(string(result.Report), `"rounds_saved":3`) {
+		t.Fatalf("a right output gives %v, or does not take three rounds", err)
+	}
+	full[n-1].RightID, full[n-2].RightID = full[n-2].RightID, full[n-1].RightID
+	commit(t, job.Out, full)
+	if _, err := locksteptest.Run(t, verify.Program, options).Wait(); err == nil || !strings.Contains(err.Error(), "not the same ones") {
+		t.Errorf("two rows that have swapped partners give %v", err)
 	}
 }

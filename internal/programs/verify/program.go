@@ -16,12 +16,22 @@ import (
 // Program is Check on many workers. Its argument is a Job as JSON, and it
 // commits only if the output is right, with a Result's fields as notes.
 //
-// It is one round. Each rank reads a share of all three tables, and keeps the
-// index for a share of the keys. Only fingerprints and sums cross the network,
+// Each rank reads a share of all three tables, and keeps the index for a share of the keys. If those
+// would not fit, each of several rounds reads both inputs for a part of the keys.
+// Only fingerprints and sums cross the network,
 // and a fault there could make a right output look wrong but not the reverse.
 //
 // It has no Inputs, so an earlier verdict is never reported again. The command runs it in a new location each time.
 var Program = lockstep.Program{Name: "verify", Plan: plan, Step: step}
+
+// A task is what all ranks are told.
+type task struct {
+	Setup  setup `json:"setup"`
+	Rounds int   `json:"rounds"`
+}
+
+// indexRoom is the part of a worker's memory that its index is planned to take.
+const indexRoom = 4
 
 // A share is what one rank reads.
 type share struct {
@@ -32,7 +42,7 @@ type share struct {
 
 func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 	if saved.Round > 0 {
-		return conclude(saved.Reports)
+		return conclude(saved)
 	}
 	var job Job
 	if err := exactjson.Unmarshal(saved.Args, &job); err != nil {
@@ -61,7 +71,9 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 			return nil, err
 		}
 	}
-	p.Common, err = exactjson.Marshal(c.setup)
+	rounds := 1 + int(indexBytes(c.build.Rows/int64(saved.Ranks))/(saved.Memory/indexRoom))
+	p.State = []byte("{}")
+	p.Common, err = exactjson.Marshal(task{c.setup, rounds})
 	return p, err
 }
 
@@ -76,56 +88,68 @@ func deal(files []outputFile, ranks int) [][]outputFile {
 	return dealt
 }
 
-func conclude(reports [][]byte) (*lockstep.Plan, error) {
+// conclude adds up the rounds so far, and plans the next or gives the verdict.
+func conclude(saved *lockstep.Saved) (*lockstep.Plan, error) {
 	var total totals
-	for _, report := range reports {
+	for _, report := range append([][]byte{saved.Plan.State}, saved.Reports...) {
 		var f totals
 		if err := exactjson.Unmarshal(report, &f); err != nil {
 			return nil, err
 		}
 		total = totals{total.Want.plus(f.Want), total.Got.plus(f.Got), total.Files + f.Files, append(total.Remarks, f.Remarks...)}
 	}
+	var t task
+	if err := exactjson.Unmarshal(saved.Plan.Common, &t); err != nil {
+		return nil, err
+	}
+	if last := saved.Plan; saved.Round < t.Rounds {
+		state, err := exactjson.Marshal(total)
+		return &lockstep.Plan{Label: last.Label, Common: last.Common, Shares: last.Shares, State: state, Done: total.Got.Rows, Total: last.Total}, err
+	}
 	return &lockstep.Plan{Commit: true, Notes: map[string]any{"rows": total.Got.Rows, "files": total.Files, "remarks": total.Remarks}}, total.verdict()
 }
 
 func step(ctx context.Context, r *lockstep.Round) error {
-	var s setup
+	var t task
 	var mine share
-	if err := errors.Join(exactjson.Unmarshal(r.Common(), &s), exactjson.Unmarshal(r.Share(), &mine)); err != nil {
+	if err := errors.Join(exactjson.Unmarshal(r.Common(), &t), exactjson.Unmarshal(r.Share(), &mine)); err != nil {
 		return lockstep.Fatal(err)
 	}
-	c, err := s.open(ctx, new(stores))
+	c, err := t.Setup.open(ctx, new(stores))
 	if err != nil {
 		return err
 	}
-	found := totals{Files: len(mine.Output)}
-	if r.Rank() == 0 {
-		found.Remarks = s.remarks()
+	var found totals
+	isFirst := r.Number() == 1
+	if r.Rank() == 0 && isFirst {
+		found.Remarks = t.Setup.remarks()
 	}
-	keys, byShard := newIndex(c.build.Rows/int64(r.Ranks()), r.Memory()/4), new(shardLists)
+	keys, byShard := newIndex(c.build.Rows/int64(r.Ranks()*t.Rounds), r.Memory()/indexRoom), new(shardLists)
 	keys.memory = r.Memory()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		build, err := shuffle(ctx, r, c.build, mine.Build, func(entries []entry) error { return final(keys.insert(entries, byShard)) })
+		build, err := shuffle(ctx, r, t.Rounds, c.build, mine.Build, func(entries []entry) error { return final(keys.insert(entries, byShard)) })
 		if err != nil {
 			return err
 		}
-		probe, err := shuffle(ctx, r, c.probe, mine.Probe, func(entries []entry) error {
+		probe, err := shuffle(ctx, r, t.Rounds, c.probe, mine.Probe, func(entries []entry) error {
 			found.Want = found.Want.plus(c.match(keys, entries))
 			return nil
 		})
-		found.Want = found.Want.plus(c.asUnmatched(c.build, build)).plus(c.asUnmatched(c.probe, probe))
+		if isFirst {
+			found.Want = found.Want.plus(c.asUnmatched(c.build, build)).plus(c.asUnmatched(c.probe, probe))
+		}
 		return err
 	})
 	group.Go(func() error {
 		s := scanner{memory: r.Memory()}
-		for i := 0; i < len(mine.Output) && !r.Replaying(); i++ {
-			t, err := c.scanOutput(ctx, &s, mine.Output[i])
+		for i := r.Number() - 1; i < len(mine.Output) && !r.Replaying(); i += t.Rounds {
+			got, err := c.scanOutput(ctx, &s, mine.Output[i])
 			if err != nil {
 				return final(err)
 			}
-			found.Got = found.Got.plus(t)
-			r.Advance(t.Rows)
+			found.Got, found.Files = found.Got.plus(got), found.Files+1
+			r.Advance(got.Rows)
 		}
 		return nil
 	})
@@ -145,9 +169,9 @@ func final(err error) error {
 	return lockstep.Fatal(err)
 }
 
-// shuffle sends each entry of some pieces to the rank that has its key, and
+// shuffle sends each entry of some pieces to the rank that has its key, if that is for this of so many rounds, and
 // passes those that arrive to use. It returns the digest of all rows that it read.
-func shuffle(ctx context.Context, r *lockstep.Round, in *input, pieces []piece, use func([]entry) error) (read digest, err error) {
+func shuffle(ctx context.Context, r *lockstep.Round, rounds int, in *input, pieces []piece, use func([]entry) error) (read digest, err error) {
 	var arrived []entry
 	err = r.AllToAll(ctx, func(ctx context.Context, s *lockstep.Sender) error {
 		batches := make([][]byte, r.Ranks())
@@ -170,8 +194,10 @@ func shuffle(ctx context.Context, r *lockstep.Round, in *input, pieces []piece, 
 				// What has been sent is kept for a replacement, up to a limit.
 				err := withRoom(r.Memory(), "what it sends", 0, func() error {
 					for _, e := range entries {
-						to := e.key[1] >> countBits % uint64(len(batches))
-						batches[to] = e.append(batches[to])
+						if place := e.key[1] >> countBits % uint64(len(batches)*rounds); int(place)/len(batches) == r.Number()-1 {
+							to := int(place) % len(batches)
+							batches[to] = e.append(batches[to])
+						}
 					}
 					return nil
 				})
