@@ -77,3 +77,7 @@ A worker had an upload under way for 70% of the time, waited for peers for 11% a
 **That run was not verified:** `verify` refused, since 16 workers of 3 GiB have no room for 450M keys. It now takes several rounds if it must, each with a part of the keys.
 
 Nobody is slow or late. The plan sends 21 GB from each worker for 16, and stops 53 times.
+
+## After the first changes
+
+**The question, written before the machines were borrowed.** Does the job now end in one round, with no worker replaced? And do [shortcuts](one-hop.md), which would save 139 GB, hold on 1,000 workers in real time?
