@@ -2,8 +2,10 @@ package faults
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"lockstep/test/promises"
 	"lockstep/test/s3proxy"
@@ -71,6 +73,8 @@ func (s *harness) hasLeft(round, rank int) bool {
 	return slices.ContainsFunc(verdict.Left, func(l promises.Leaving) bool { return l.Rank == rank && (round == 0 || l.Round == round) })
 }
 
+var stateOfRound3 = regexp.MustCompile(`/state/\d+/3\.`)
+
 // losingFlags has the store take no match flags of rank 2 in the first of three probe rounds, after it has answered all
 // the others. Rank 6 is frozen for good in the second, and rank 4 killed in the third, so that heirs need their flags.
 func (j leftoverJob) losingFlags(plan string) scenario {
@@ -79,9 +83,15 @@ func (j leftoverJob) losingFlags(plan string) scenario {
 		script: func(s *harness) {
 			released := make(chan struct{})
 			defer close(released)
+			var savedByOthers atomic.Int32
+			isNew := firstTime()
 			s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-				if r.Op == "put" && strings.Contains(r.Key, "/state/2/3.") {
+				switch {
+				case r.Op != "put" || !stateOfRound3.MatchString(r.Key):
+				case strings.Contains(r.Key, "/state/2/"):
 					<-released
+				case isNew(r.Key):
+					savedByOthers.Add(1)
 				}
 				return s3proxy.None
 			})
@@ -89,9 +99,10 @@ func (j leftoverJob) losingFlags(plan string) scenario {
 			s.requireUnmatchedRows(result)
 			verdict, err := s.Judge()
 			s.check(err)
-			// In a shuffle, others may join its rows once more instead, and save the flags that they have set. Only those need count.
-			if !slices.Contains(verdict.Told, 4) && (plan == "lookup" || !s.hasLeft(3, 2) && result.Notes.SecondCopies.Deals == 0) {
-				s.Errorf("keys were told again in the rounds %v of %q", verdict.Told, verdict.Labels)
+			// In a shuffle, others may join its rows once more instead. They then save those flags beside their own.
+			stoodIn := plan == "shuffle" && savedByOthers.Load() >= workers
+			if !slices.Contains(verdict.Told, 4) && !stoodIn {
+				s.Errorf("keys were told again in the rounds %v of %q, after %d saves of flags by others", verdict.Told, verdict.Labels, savedByOthers.Load())
 			}
 		},
 	}).with(noSpareQuota...).with("--plan", plan, "--rounds", "3", "--link-rate", "20mbit")
