@@ -174,6 +174,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [copied-chunks](copied-chunks.md): pages that pass through whole were not encoded again, and why that was deleted.
 - [cheap-pages](cheap-pages.md): the CPU of reading, gathering and writing pages, change by change.
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
+- [absent-keys](absent-keys.md): a Bloom filter from the owners, when few rows match, and why bursts of prefetches fail.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
 - [recut-chunks](recut-chunks.md): a page that many ranks want is read by a few, and written again in small parts.
 - [large-pages](large-pages.md): a page of many megabytes is expanded as it is read, and Snappy is cut where its encoders cut it.
@@ -214,6 +215,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 ## Measuring
 
 - [test-time](test-time.md): why tests stalled under the race detector, and how all of CI shares one budget of cores.
+- [where-the-time-goes](where-the-time-goes.md): the main job on 1,000 workers beside its limit, by phase, by request and by what was waited for.
 - [full-size-again](full-size-again.md): what the second version met on 64 machines, and what is left between it and a minute.
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
 - [the-store-as-a-route](the-store-as-a-route.md): frames take the store when forwarders and relays are too weak, beneath the exchange and without a flag.

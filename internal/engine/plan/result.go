@@ -29,7 +29,7 @@ type Result struct {
 	Marks [Marks]time.Duration `json:",omitzero"`
 	// SecondCopies are the work that it has asked for twice: at most MostSecondCopies lines.
 	SecondCopies []SecondCopy `json:",omitempty"`
-	// Recut has the file of each Uncut that it has done, with the result as its Recuts.
+	// Recut has what it has written of its Uncuts: each as the only Recuts of a file.
 	Recut []listing.File `json:",omitempty"`
 	// Deals counts those that it was given.
 	Deals int `json:",omitempty"`
@@ -132,12 +132,13 @@ const (
 	MarkKeysRead             // it has read the keys of its share
 	MarkAnswered             // it has the answers to its own
 	MarkMatched              // it has encoded its output
-	MarkWritten              // which is durable
+	MarkRested               // it is through with its own share, or has left the rest to others
+	MarkWritten              // its last output is durable
 	Marks
 )
 
 func (m Mark) String() string {
-	return [...]string{"built", "keys read", "answered", "matched", "written"}[m]
+	return [...]string{"built", "keys read", "answered", "matched", "own share", "written"}[m]
 }
 
 // An Overflow says that the buckets that a rank was given did not fit.
