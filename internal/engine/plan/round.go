@@ -32,6 +32,8 @@ type Task struct {
 	// Undecided has, by set, the buckets whose match flags are still needed.
 	Undecided []Ranges `json:",omitempty"`
 
+	// WritesMuch says that each rank's Scanning is expected to fill several parts.
+	WritesMuch bool `json:",omitempty"`
 	// MaxRows is the job's limit on its output, or zero.
 	MaxRows int64 `json:",omitempty"`
 	// A worker that comes over LateStart into the round has others stand in while it gets its buckets. Zero means never.
@@ -54,8 +56,6 @@ type Work struct {
 	Rows   int64
 	// Tags is the sum of those morsels' Tags. Whoever has fetched them all can so tell that it has got no others.
 	Tags uint64 `json:",omitempty"`
-	// Expected is about how many rows a Filling brings to all of its set's buckets.
-	Expected float64 `json:",omitempty"`
 	// Remaking is about how long a rank needs for one morsel of a Filling, beside its own work.
 	Remaking time.Duration `json:",omitempty"`
 	// ID names a Filling or a Reflagging. Two rounds have the same only if its morsels give the same pieces in both.

@@ -88,8 +88,6 @@ type trial struct {
 	// filterBlocks is as in the Config. With filter, no rank has to get one, so that no part of it can be late.
 	filterBlocks int
 	filter       index.Filter
-	// columns is the width of the grid, if small requests are to be merged.
-	columns int
 	// These, if not nil, are applied to every message on its way.
 	changeRequest func(*request)
 	changeReply   func(*reply)
@@ -163,8 +161,7 @@ func (x *trial) step(ctx context.Context, r *lockstep.Round) error {
 		Format:  x.set.Format,
 		Matcher: matcher, Buckets: buckets, Asker: ask.New(r), Answerers: 2, FilterBlocks: x.filterBlocks, Mark: func(plan.Mark) {},
 	})
-	l.Asker.Columns = x.columns
-	l.Begin(false, func(split.Span, Wave) {})
+	l.Begin(func(split.Span, Wave) {})
 	l.filter = x.filter
 	silence := x.asking.Wait
 	if x.heirsDecline {
@@ -277,7 +274,6 @@ func TestAnswersAndFlagsAreExactWheneverTheOwnerFallsSilentAndWhetherOrNotHeirsH
 		"those without pairs": {answersBeforeLate: 1, firstWave: 100},
 		"without pairs":       {answersBeforeLate: 1},
 		"without flags":       {pairs: true, answersBeforeLate: 20, firstWave: 100, flagless: true},
-		"merged requests":     {pairs: true, answersBeforeLate: 20, firstWave: 40, flagless: true, columns: 2},
 		"behind a filter":     {pairs: true, answersBeforeLate: 20, firstWave: 100, filterBlocks: 16},
 		"before its filter":   {pairs: true, firstWave: 100, filterBlocks: 16},
 		"heirs out of room":   {pairs: true, answersBeforeLate: 20, heirsDecline: true},
