@@ -89,6 +89,8 @@ type RankState struct {
 	Missing, Finished bool
 	// Left is the rest of the worker's life.
 	Left time.Duration
+	// Rate is the bytes a second that its link has lately carried while it had something to move to or from S3, or zero if that is not known.
+	Rate int64
 }
 
 // An Order says all that a rank's present worker is to do, since it takes the place of an earlier one that may not have arrived.
@@ -116,7 +118,7 @@ func (p Program) dealer() func(coordinator.Config, *joblog.Plan) machine.Dealer 
 				return nil, err
 			}
 			for r, s := range ranks {
-				states[r] = RankState{Worker: uint64(s.Worker), Missing: s.Missing, Finished: s.Finished, Left: s.Left}
+				states[r] = RankState{Worker: uint64(s.Worker), Missing: s.Missing, Finished: s.Finished, Left: s.Left, Rate: s.Rate}
 			}
 			for _, o := range dealer.Deal(now, states) {
 				orders = append(orders, machine.Order{Rank: wire.Rank(o.Rank), Data: slices.Clone(o.Data)})

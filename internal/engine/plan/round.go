@@ -145,6 +145,14 @@ type Morsel struct {
 	Asked uint64 `json:",omitempty"`
 }
 
+// Fetched returns the bytes of its pieces that are fetched ahead.
+func (m *Morsel) Fetched() (bytes int64) {
+	for _, piece := range m.Pieces {
+		bytes += piece.Bytes
+	}
+	return bytes
+}
+
 // Tag returns a hash of the fact that some rows are the nth morsel of a rank's share.
 func Tag(rank, n int, morsel split.Span) (tag uint64) {
 	for _, number := range [...]int64{int64(rank), int64(n), morsel.From, morsel.To} {

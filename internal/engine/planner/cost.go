@@ -280,11 +280,10 @@ func (p *step) inWaves(w work) work {
 		return w
 	}
 	const worthwhile = 0.985
-	table, share := &p.tables[skew.Probe].Catalog, w.rows[skew.Probe]/float64(max(p.Sides[skew.Probe].Rows, 1))
-	files, groups := share*float64(len(table.Files)), share*float64(len(table.Groups))
-	if w.phase == probing { // What a worker has not sealed when its life ends is lost.
-		const wavesInALife = 4
-		w.waves = max(w.waves, int(min(math.Round(wavesInALife*p.Pace.Slowdown*p.workSeconds(w)/p.aim(w.phase)), groups)))
+	share := w.rows[skew.Probe] / float64(max(p.Sides[skew.Probe].Rows, 1))
+	files, groups := share*float64(len(p.tables[skew.Probe].Catalog.Files)), p.groups(w)
+	if w.phase == probing {
+		w.waves = max(w.waves, int(min(p.wavesForLives(w), groups)))
 	}
 	if p.wantsSmallWaves() {
 		w.waves = max(w.waves, int(min(math.Round(min(w.rows[skew.Probe]*p.tables[skew.Probe].Stored, p.roundInput(w))/p.waveBytes(w)), groups)))
@@ -325,7 +324,7 @@ func (w work) endsByTheClock() bool { return w.plan == PlanLookup && w.phase == 
 
 // roundInput returns the most that a rank should read in a round.
 func (p *step) roundInput(w work) float64 {
-	if w.endsByTheClock() && p.writesOutput() && len(p.job.PartitionBy) == 0 {
+	if p.sealsWaves(w) {
 		return sealedInput
 	}
 	return wholeInput
@@ -336,6 +335,9 @@ func (p *step) rounds(w work) int {
 	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
 	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
 	lives := p.Pace.Slowdown * (1 + p.Pace.ForWaves) / p.aim(w.phase)
+	if p.mayHaveSurplus(w) {
+		lives /= surplus
+	}
 	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
 	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.job.MinRounds == 0 || p.tables[skew.Probe].Spooled || !w.phase.reads(skew.Probe) {

@@ -16,6 +16,8 @@ const (
 	lifeUsed = 0.75
 	// Loading counts for at most mostLoading of a life. Any more makes the round too long.
 	mostLoading = 0.8
+	// One that the clock can end at no loss gets surplus times as much, so that it uses all of the life.
+	surplus = 3
 	// firstSlowdown is assumed until a round has been timed.
 	firstSlowdown = 3
 	// A round that was saved has shown that it fits, and shrinks at most to leastShrink.
@@ -34,6 +36,8 @@ type pace struct {
 	Loading float64
 	// Planned is the seconds of work that the cost function gave the round last planned.
 	Planned float64
+	// HasSurplus says that it was planned to be ended by the clock.
+	HasSurplus bool
 	// ForWaves is what its waves added to those, as a part of what one wave would have taken.
 	ForWaves float64
 	// Slowdown is the real seconds for each of the Planned.
@@ -66,6 +70,35 @@ func (p *step) loadingPartition() float64 {
 // aim returns the seconds that a round has for its rows. It is not kept, since a job may be resumed with another lifetime.
 func (p *step) aim(phase phase) float64 { return lifeUsed * (p.life() - p.loading(phase)) }
 
+// aimed is aim for the round last planned.
+func (p *step) aimed() float64 {
+	if p.Pace.HasSurplus {
+		return surplus * p.aim(p.Phase)
+	}
+	return p.aim(p.Phase)
+}
+
+// sealsWaves reports whether a round that the clock ends loses no more than its last waves.
+func (p *step) sealsWaves(w work) bool {
+	return w.endsByTheClock() && p.writesOutput() && len(p.job.PartitionBy) == 0
+}
+
+// mayHaveSurplus reports whether a round of some work seals its waves, and a life has several.
+func (p *step) mayHaveSurplus(w work) bool {
+	return p.sealsWaves(w) && p.wavesForLives(w) <= p.groups(w)
+}
+
+// wavesForLives returns how many waves some work needs, since what a worker has not sealed when its life ends is lost.
+func (p *step) wavesForLives(w work) float64 {
+	const wavesInALife = 4
+	return math.Round(wavesInALife * p.Pace.Slowdown * p.workSeconds(w) / p.aim(w.phase))
+}
+
+// groups returns how many row groups of the probe table some work has.
+func (p *step) groups(w work) float64 {
+	return w.rows[skew.Probe] / float64(max(p.Sides[skew.Probe].Rows, 1)) * float64(len(p.tables[skew.Probe].Catalog.Groups))
+}
+
 // isHopeless reports whether smaller rounds have not become shorter, and too many would follow.
 func (p *pace) isHopeless(rounds int) bool {
 	return (p.Halvings >= mostHalvings || p.NetHalvings >= mostNetHalvings) && rounds > mostRounds
@@ -92,6 +125,9 @@ func (p *pace) observe(life, aim, took, loading float64) {
 	p.NetHalvings = max(p.NetHalvings+min(p.Overruns, 1)+halvings, 0)
 	// It may have hidden its work in its loading. It can still grow a little, or as far as would fit if all of its time was work.
 	growth := min(max(lifeUsed*life/took, 1/leastShrink), mostGrowth)
+	if p.HasSurplus {
+		growth = mostGrowth
+	}
 	p.Slowdown, p.Overruns = max(seconds/p.Planned, min(p.Slowdown/growth, 1)), 0
 	p.Loading = max(loading, p.Loading/2) // Its workers may not have been new.
 }
@@ -100,7 +136,7 @@ func (p *pace) observe(life, aim, took, loading float64) {
 // If that was for want of life, much of the time went on rows that were read and never sealed, so the part says too little.
 func (p *pace) observePart(life, aim, took, loading, part float64) {
 	const leastPart = 0.7
-	if p.observe(life, aim, took+max(took-loading, 0)*(1/part-1), loading); took > lifeUsed*life {
+	if p.observe(life, aim, took+max(took-loading, 0)*(1/part-1), loading); took > lifeUsed*life && !p.HasSurplus {
 		p.Slowdown /= max(part, leastPart)
 	}
 }

@@ -46,7 +46,7 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	if p.joins() && (worst.Refused || worst.Left == plan.NoRoom) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)
 	}
-	aim, isTimed, before, scanned := p.aim(p.Phase), p.Progress.Planned.HasNewRows(), p.Progress.Done(), p.Progress.Planned.ScannedRows()
+	aim, isTimed, before, scanned := p.aimed(), p.Progress.Planned.HasNewRows(), p.Progress.Done(), p.Progress.Planned.ScannedRows()
 	if t.Taken, err = p.Progress.Take(seals); errors.Is(err, schedule.ErrContents) && !p.Mismatched {
 		p.Mismatched = true
 		return taken{anew: true, mismatch: err}, nil

@@ -122,16 +122,12 @@ const (
 
 // worthFetching returns how many bytes of input a rank should hold at most. One morsel is being written, one is being asked for, and
 // the next are on their way. More would only be fresh memory, since the link that brings them has to bring the answers too.
-func worthFetching(shares []plan.Share) int64 {
-	const morsels, least = 3, 128 * plan.MiB
-	var largest int64
+func worthFetching(shares []plan.Share, linkRate int64) int64 {
+	const morsels, ample, seconds = 3, 128 * plan.MiB, 2
+	largest, least := int64(0), min(cmp.Or(seconds*linkRate, ample), ample)
 	for _, share := range shares {
 		for _, m := range slices.Concat(share.Morsels...) {
-			var bytes int64
-			for _, piece := range m.Pieces {
-				bytes += piece.Bytes
-			}
-			largest = max(largest, bytes)
+			largest = max(largest, m.Fetched())
 		}
 	}
 	return max(morsels*largest, least)

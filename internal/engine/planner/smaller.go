@@ -87,7 +87,7 @@ func (p *step) replan() {
 		p.Progress.Overran()
 	case p.Phase != sampling:
 		p.Progress.Overran()
-		p.Pace.overran(p.aim(p.Phase))
+		p.Pace.overran(p.aimed())
 	case !p.SmallSample:
 		p.SmallSample = true
 	default:

@@ -257,7 +257,7 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 		}
 	}
 	p.addPieces(&task, shares)
-	task.Sizes.Prefetch = min(task.Sizes.Prefetch, worthFetching(shares))
+	task.Sizes.Prefetch = min(task.Sizes.Prefetch, worthFetching(shares, p.saved.LinkRate))
 	round.Label, round.Memory, round.Exchange, round.Least = p.label(), p.saved.Memory, p.saved.Exchange, p.leastFinishing()
 	round.Retry = p.Phase == probing && !p.Progress.Planned.HasNewRows() || p.Progress.Tables[skew.Build].Open != nil || p.Progress.Stalled > 0
 	round.Common, err = exactjson.Marshal(task)
@@ -275,6 +275,7 @@ func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Sh
 	}
 	all := p.rest(p.Phase)
 	rounds := p.rounds(all)
+	p.Pace.HasSurplus = p.mayHaveSurplus(all)
 	w := p.inWaves(all.part(rounds))
 	if task.Sizes = p.sizes(w); p.joins() {
 		task.Undecided = []plan.Ranges{flow.Own: p.Progress.Set.Undecided}

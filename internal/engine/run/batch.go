@@ -53,6 +53,9 @@ func (s *rankRound) ownBatch(ctx context.Context, at int) *batch {
 func (s *rankRound) takeMorsels(ctx context.Context, running *errgroup.Group, at int) error {
 	return s.orders.eachDeals(ctx, true, func(deals []plan.Deal) error {
 		fetcher := s.newFetcher()
+		for _, d := range deals { // It may fetch row groups of which the planned morsels read only pages.
+			fetcher.Room = max(fetcher.Room, d.Morsel.Fetched())
+		}
 		b := s.newBatch(ctx, at, deals, false, fetcher)
 		defer fetcher.Start()()
 		err := b.run()
@@ -153,6 +156,9 @@ func (b *batch) answered(l *lookup.Lookup, morsel split.Span, w lookup.Wave) {
 func (b *batch) Take(ctx context.Context, at split.PositionSpan, in op.Rows) (err error) {
 	task := b.next + slices.IndexFunc(b.tasks[b.next:], func(t plan.Deal) bool { return t.Morsel.Position() == at })
 	wanted, skipped := false, b.tasks[b.next:task]
+	if b.out != nil {
+		b.out.awaitLink(ctx)
+	}
 	b.orders.change(func(o *plan.Orders) {
 		if wanted = b.wants(o, task); wanted {
 			b.next, b.writing = task, true
@@ -173,7 +179,8 @@ func (b *batch) Take(ctx context.Context, at split.PositionSpan, in op.Rows) (er
 	case !more:
 		b.endOutput()
 	default:
-		b.out.sealIfCheap(b.note)
+		haste, _ := b.orders.hold(func(o *plan.Orders) bool { return o.Hasty })
+		b.out.sealIfCheap(b.note, haste)
 	}
 	b.orders.change(func(*plan.Orders) { b.next, b.writing = task+1, false })
 	return nil

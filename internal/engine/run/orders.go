@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"lockstep"
+	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/exactjson"
 )
@@ -29,7 +30,7 @@ func newOrders() *orders {
 }
 
 // follow takes new ones until ctx ends or they say to stop.
-func (o *orders) follow(ctx context.Context, from <-chan []byte) error {
+func (o *orders) follow(ctx context.Context, from <-chan []byte, asker *ask.Asker) error {
 	for next := (plan.Orders{}); !next.Stop; {
 		select {
 		case <-ctx.Done():
@@ -43,6 +44,7 @@ func (o *orders) follow(ctx context.Context, from <-chan []byte) error {
 				return lockstep.Fatal(err)
 			}
 		}
+		asker.Shun(next.Slow.Has)
 		o.change(func(last *plan.Orders) {
 			// A new coordinator may allow more again, but a file cannot leave a morsel out.
 			next.Keep, next.Quit = min(next.Keep, last.Keep), next.Quit || last.Quit

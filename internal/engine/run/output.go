@@ -34,6 +34,8 @@ type output struct {
 	// bulky is set by a row of over portable bytes, unless that is zero.
 	portable int
 	bulky    atomic.Bool
+	// sealing has the seals between morsels that may not be durable yet.
+	sealing []<-chan error
 }
 
 // newOutput begins that of the work at some place. It must be closed.
@@ -77,14 +79,28 @@ func (o *output) count(b op.Batch) {
 	}
 }
 
-// sealIfCheap is for the time between two morsels. An error comes again with the last seal.
-func (o *output) sealIfCheap(note plan.Seal) {
+// sealIfCheap is for the time between two morsels. With haste it may end a file for that. An error comes again with the last seal.
+func (o *output) sealIfCheap(note plan.Seal, haste bool) {
 	switch sink := o.files.(type) {
 	case *spool.Sink:
 		sink.Flush() // A wave's row groups end together, so a part that is not full would wait for all of the next.
 	case *write.Sink:
-		if note.Made, note.Written = o.made.Load(), sink.Rows(); sink.CanSeal() {
-			sink.Seal(encode(note))
+		if note.Made, note.Written = o.made.Load(), sink.Rows(); sink.CanSeal() || haste && len(o.stage.Sink.Write.PartitionBy) == 0 {
+			o.sealing = append(o.sealing, sink.Seal(encode(note)))
+		}
+	}
+}
+
+// awaitLink returns once the link has few enough parts to send. More would keep it no busier, and be lost if the worker's life ends.
+func (o *output) awaitLink(ctx context.Context) {
+	const leastPart, seconds = 5 * plan.MiB, 2
+	rate := o.rankRound.round.LinkRate()
+	for rate > 0 && len(o.sealing) >= max(int(seconds*rate/leastPart), 2) {
+		select {
+		case <-o.sealing[0]:
+			o.sealing = o.sealing[1:]
+		case <-ctx.Done():
+			return
 		}
 	}
 }

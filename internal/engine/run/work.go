@@ -73,7 +73,7 @@ func (s *rankRound) work(ctx context.Context) error {
 		return s.takeBuckets(all)
 	})
 	running.Go(func() error {
-		err := s.orders.follow(all, s.round.Orders())
+		err := s.orders.follow(all, s.round.Orders(), s.asker)
 		if err == nil {
 			stop(errCalledOff)
 		}

@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"lockstep/internal/engine/plan"
@@ -21,6 +23,8 @@ const (
 	lastWords, longWait = 300 * time.Millisecond, 2 * time.Second
 	// mostLosses is how many workers some work may outlive in one round. It may be what ends them, and the coordinator counts such errors by rounds.
 	mostLosses = 3
+	// After hastyLosses workers, more are likely to follow.
+	hastyLosses = 2
 )
 
 // A Presence is what the coordinator knows of a rank: see lockstep.RankState.
@@ -28,6 +32,7 @@ type Presence struct {
 	Worker            uint64
 	Missing, Finished bool
 	Left              time.Duration
+	Rate              int64
 }
 
 // Terms are what a Dealer needs beside the round.
@@ -58,6 +63,9 @@ type Dealer struct {
 	// latency is the longest that a worker has reported.
 	latency time.Duration
 	lastID  uint64
+	// slow has the ranks whose links are, and lost counts the workers that have been replaced.
+	slow plan.Ranges
+	lost int
 
 	// refused says that the planner must see a worker's result, so that nothing more is dealt.
 	refused bool
@@ -77,6 +85,8 @@ type worker struct {
 	successor bool
 	// rested says that its own work has ended, and overtaken that others have done some of it.
 	rested, overtaken bool
+	// rate is the last Rate that it had.
+	rate float64
 	// stale says that its last order is out of date.
 	stale bool
 	queue
@@ -118,9 +128,11 @@ func (d *Dealer) meet(rank int, id uint64) *worker {
 		last := w
 		w = &worker{rank: rank, successor: true, queue: d.rows.inherit(last)}
 		d.buckets.drop(last, func(*bucketDeal) bool { return true })
-		d.workers[rank] = w
+		if d.workers[rank], d.lost = w, d.lost+1; d.lost == hastyLosses {
+			d.tellAll()
+		}
 	}
-	w.id, w.since, w.stale = id, d.now, w.stale || w.successor || d.windsUp || d.stops
+	w.id, w.since, w.stale = id, d.now, w.stale || w.successor || d.windsUp || d.stops || len(d.slow) > 0 || d.lost >= hastyLosses
 	return w
 }
 
@@ -156,7 +168,8 @@ func (d *Dealer) Sealed(now time.Duration, s Seal) error {
 func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Orders {
 	d.now = now
 	for rank, present := range ranks {
-		d.meet(rank, present.Worker).Presence = present
+		w := d.meet(rank, present.Worker)
+		w.Presence, w.rate = present, cmp.Or(float64(present.Rate), w.rate)
 		d.refused = d.refused || present.Finished // An earlier coordinator has stopped it.
 	}
 	if !d.stops {
@@ -172,7 +185,7 @@ func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Orders {
 }
 
 func (d *Dealer) orderOf(w *worker) plan.Orders {
-	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Settle: d.settles, Stop: d.stops, Successor: w.successor}
+	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Settle: d.settles, Stop: d.stops, Successor: w.successor, Slow: d.slow, Hasty: d.lost >= hastyLosses}
 	for _, t := range w.tasks {
 		if t.isDealt() {
 			o.Deals = append(o.Deals, t.deal)
@@ -189,6 +202,7 @@ func (d *Dealer) advance() {
 		d.ending, d.dealAt = d.now, d.now
 	}
 	if d.now >= d.dealAt && !d.refused {
+		d.findSlow()
 		if d.dealAt = d.now + dealEvery + dealPerRank*time.Duration(len(d.workers)); d.ending == never {
 			d.rows.deal()
 		}
@@ -200,9 +214,45 @@ func (d *Dealer) advance() {
 	stops := d.isOver()
 	if stops || windsUp && !d.windsUp || settles && !d.settles {
 		d.windsUp, d.settles, d.stops = windsUp, settles, stops
-		for _, w := range d.workers {
-			w.stale = true
+		d.tellAll()
+	}
+}
+
+func (d *Dealer) tellAll() {
+	for _, w := range d.workers {
+		w.stale = true
+	}
+}
+
+// Answering takes about half of what a link carries for an even share. So a link with less than slowRate of
+// the mean holds up every asker, even if others write its rows. It is trusted again at soundRate.
+const slowRate, soundRate = 0.5, 0.7
+
+// meanRate returns that of the live workers, or zero unless half of them have one.
+func (d *Dealer) meanRate() float64 {
+	var live, known, sum float64
+	for _, w := range d.workers {
+		if w.isLive() {
+			live, known, sum = live+1, known+min(w.rate, 1), sum+w.rate
 		}
+	}
+	if known == 0 || 2*known < live {
+		return 0
+	}
+	return sum / known
+}
+
+func (d *Dealer) findSlow() {
+	var slow plan.Ranges
+	mean := d.meanRate()
+	for _, w := range d.workers {
+		if w.rate > 0 && (w.rate < slowRate*mean || w.rate < soundRate*mean && d.slow.Has(w.rank)) {
+			slow.Add(w.rank)
+		}
+	}
+	if !slices.Equal(slow, d.slow) {
+		d.slow = slow
+		d.tellAll()
 	}
 }
 
@@ -227,7 +277,7 @@ func (d *Dealer) leastLife() time.Duration {
 
 // isTimeUp is false until some rows count. A round that outlasts its workers without that is planned smaller.
 func (d *Dealer) isTimeUp() bool {
-	return d.rows.counted > 0 && (d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/8))
+	return d.rows.counted > 0 && (d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/5))
 }
 
 // isOver reports whether the round has nothing left that is worth waiting for.

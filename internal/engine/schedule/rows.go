@@ -43,8 +43,9 @@ type slice struct {
 	weight float64
 	// done says that the cover has it, and heavy that it is of a morsel that was weighed.
 	done, heavy bool
-	// losses counts the workers that have ended while they had it.
-	losses int
+	// losses counts the workers that have ended while they had it. It isSuspect once it may be what ends them.
+	losses    int
+	isSuspect bool
 	// As of the last estimate, it will be sealed at eta, and these workers have it.
 	eta     float64
 	holders []*worker
@@ -67,6 +68,8 @@ type queue struct {
 	// keep and quits are as in a plan.Orders.
 	keep  int
 	quits bool
+	// trimmed says that it has been cut to what its slow link can do.
+	trimmed bool
 	// It has sealed so much weight in so many busy seconds, and has been at its first task since some time into the round.
 	sealed, busy float64
 	since        time.Duration
@@ -134,7 +137,7 @@ func weightOf(some []*slice) (weight float64) {
 	return weight
 }
 
-func (r *rowDealer) isToDo(s *slice) bool { return !s.done && (s.losses < mostLosses || r.isPatient()) }
+func (r *rowDealer) isToDo(s *slice) bool { return !s.done && (!s.isSuspect || r.isPatient()) }
 
 // recount brings a share's part of the sums up to date.
 func (r *rowDealer) recount(number int) {
@@ -216,7 +219,9 @@ func (r *rowDealer) drop(w *worker, lets func(*task) bool) {
 func (r *rowDealer) inherit(last *worker) queue {
 	for _, t := range last.tasks {
 		for _, s := range r.slicesOf(t) {
+			// Where workers die whatever they do, some work is bound to be unlucky.
 			s.losses++
+			s.isSuspect = s.losses >= 2*mostLosses || s.losses >= mostLosses && (r.counted == 0 || r.lost < 2*s.losses)
 		}
 		r.recount(t.share)
 	}
@@ -264,25 +269,28 @@ func (r *rowDealer) step(w *worker) (weight float64) {
 	return weight
 }
 
-// typicalPace returns the pace at which the live workers have sealed, or else all earlier ones.
-func (r *rowDealer) typicalPace() float64 {
-	var workers, speed float64
+// typicalPace returns the pace at which the live workers have sealed, or else all earlier ones, and the mean rate of the links of those.
+func (r *rowDealer) typicalPace() (pace, rate float64) {
+	var workers, speed, gauged float64
 	for _, w := range r.workers {
 		if w.isLive() && w.sealed > 0 {
-			workers, speed = workers+1, speed+w.sealed/max(w.busy, 1e-3)
+			workers, speed, gauged, rate = workers+1, speed+w.sealed/max(w.busy, 1e-3), gauged+min(w.rate, 1), rate+w.rate
 		}
 	}
 	if workers == 0 {
-		return r.sealedTime / max(r.sealedWeight, 1)
+		return r.sealedTime / max(r.sealedWeight, 1), 0
 	}
-	return workers / speed
+	return workers / speed, rate / max(gauged, 1)
 }
 
 // foresee works out when a worker will seal each of its tasks, and returns how many seals that takes at least.
 // A seal that is overdue is expected to be as late again.
-func (r *rowDealer) foresee(w *worker, typical float64) (seals int) {
+func (r *rowDealer) foresee(w *worker, typical, itsRate float64) (seals int) {
 	if w.pace, w.free = typical, 0; w.sealed > 0 {
 		w.pace = w.busy / w.sealed
+	}
+	if r.slow.Has(w.rank) {
+		w.pace = max(w.pace, typical*itsRate/w.rate)
 	}
 	if len(w.tasks) == 0 {
 		return 0
@@ -321,10 +329,11 @@ func (r *rowDealer) estimate() (o outlook) {
 			part.eta, part.holders = math.Inf(1), part.holders[:0]
 		}
 	}
-	o.pace = r.typicalPace()
+	pace, rate := r.typicalPace()
+	o.pace = pace
 	live, seals := 0, make([]int, len(r.workers))
 	for rank, w := range r.workers {
-		if seals[rank] = r.foresee(w, o.pace); w.isLive() {
+		if seals[rank] = r.foresee(w, pace, rate); w.isLive() {
 			live, o.anyQuick = live+1, o.anyQuick || w.pace <= slowest*o.pace
 		}
 	}
@@ -351,7 +360,7 @@ func (r *rowDealer) estimate() (o outlook) {
 		depth = 3
 	}
 	for rank, w := range r.workers {
-		if w.room = depth - seals[rank]; w.isLive() && w.room > 0 {
+		if w.room = depth - seals[rank]; w.isLive() && w.room > 0 && (o.pace > 0 || !r.slow.Has(rank)) {
 			o.takers = append(o.takers, w)
 		}
 	}
@@ -361,6 +370,7 @@ func (r *rowDealer) estimate() (o outlook) {
 // deal gives out the slices that would be sealed last, as long as a taker would clearly be sooner.
 func (r *rowDealer) deal() {
 	const mostMisses = 64 // keeps a call short when thousands of slices are a little late
+	r.trimSlow()
 	o := r.estimate()
 	if len(o.takers) == 0 {
 		return
@@ -395,6 +405,40 @@ func (r *rowDealer) deal() {
 		}
 	}
 }
+
+// trimSlow leaves each slow worker only its link's part of the rows that are to do. It would ask for the others in vain, at the cost of those who answer.
+func (r *rowDealer) trimSlow() {
+	if len(r.slow) == 0 {
+		return
+	}
+	var weight, rates float64
+	for _, s := range r.shares {
+		weight += weightOf(slices.DeleteFunc(slices.Clone(s.slices), func(s *slice) bool { return s.done }))
+	}
+	mean := r.meanRate()
+	for _, w := range r.workers {
+		if w.isLive() {
+			rates += cmp.Or(w.rate, mean)
+		}
+	}
+	for rank := range r.slow.All {
+		w := r.workers[rank]
+		room := FAIR * weight * w.rate / rates
+		if w.trimmed {
+			continue
+		}
+		w.trimmed = true
+		w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool {
+			if room -= r.weightOf(t); room >= 0 || t.isDealt() {
+				return false
+			}
+			w.keep, w.stale = min(w.keep, t.number), true
+			return true
+		})
+	}
+}
+
+const FAIR = 0.9
 
 // isSooner reports whether a copy that ends at some time is worth making.
 func isSooner(ends, eta float64) bool { return 1.25*ends+leastGain.Seconds() < eta }

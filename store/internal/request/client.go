@@ -32,6 +32,7 @@ type Client struct {
 	access   contract.Access
 
 	contact contact
+	gauge   gauge
 	jitter  *jitter
 	Ahead   sync.Map // of *readAhead, by Object with its whole URL
 
@@ -119,6 +120,9 @@ func (c *Client) SetLimits(l contract.Limits) {
 	lanes := connections
 	if l.LinkRate > 0 {
 		lanes = 1 + int(math.Ceil(2*float64(l.LinkRate)/ConnectionRate))
+	}
+	if l.LinkRate > 0 && 2*l.LinkRate < SmallestPart { // The wait between two parts is nothing beside the seconds that each takes.
+		lanes = 1
 	}
 	c.Reading.window.open(cmp.Or(float64(l.Window), math.Inf(1)))
 	c.Writing.window.open(cmp.Or(float64(l.Window), math.Inf(1)))

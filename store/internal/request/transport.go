@@ -104,7 +104,7 @@ func (b watchedParts) ReadAt(p []byte, offset int64) (n int, _ error) {
 	}
 	client := b.watch.kind.client
 	client.bytesResent.Add(int64(n) - b.watch.body.advance(offset+int64(n)))
-	client.BytesWritten.Add(int64(n))
+	b.watch.gauge(going, client.BytesWritten.Add(int64(n)))
 	return n, nil
 }
 
@@ -144,7 +144,7 @@ type WatchedReader struct {
 
 func (r WatchedReader) Read(p []byte) (int, error) {
 	n, err := r.Body.Read(p)
-	r.Watch.kind.client.BytesRead.Add(int64(n))
+	r.Watch.gauge(coming, r.Watch.kind.client.BytesRead.Add(int64(n)))
 	return n, cmp.Or(r.Watch.Moved(n), err)
 }
 

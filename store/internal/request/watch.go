@@ -1,6 +1,7 @@
 package request
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -36,6 +37,7 @@ type Watch struct {
 	body   *frontier
 
 	mu             sync.Mutex
+	began          time.Time     // when its first bytes moved
 	heard          time.Time     // when the last silence ended; zero until the try starts
 	lag, longest   time.Duration // the lag then, and the longest silence
 	moving         time.Duration // from its start until then
@@ -86,6 +88,19 @@ func (w *Watch) Moved(n int) error {
 		w.heard, w.longest, w.counted = w.heard.Add(silence), max(w.longest, silence), w.bytes
 	}
 	return nil
+}
+
+// gauge tells the Client's gauge that the try's body has moved. stored is all that has gone that way to or from stores.
+func (w *Watch) gauge(way int, stored int64) {
+	w.mu.Lock()
+	now, others := time.Now(), w.others
+	w.began = cmp.Or(w.began, now)
+	began := w.began
+	w.mu.Unlock()
+	if others != nil {
+		stored += others()
+	}
+	w.kind.client.gauge.note(way, began, now, stored)
 }
 
 // takeOthersTime returns what the link's other traffic excuses of the silence that has ended. Its bytes keep the pace as the try's own do.
