@@ -55,6 +55,9 @@ func (c *Client) AssumeReachable() { c.shared.AssumeReachable() }
 // CloseIdleConnections frees the descriptors of the connections that no request is using.
 func (c *Client) CloseIdleConnections() { c.shared.CloseIdleConnections() }
 
+// ShareLink gives the Client what returns the other bytes that have come and gone over its link. They count for the Rate of its Contact, which begins anew.
+func (c *Client) ShareLink(carried func() [2]int64) { c.shared.ShareLink(carried) }
+
 // WithPatience returns a context in which calls to S3 go on trying for so long, if that is more than a minute. That does
 // not hold for a full disk, nor before S3 has first answered the Client: a wrong endpoint looks like an outage.
 // In such a context, writes to a directory on a full disk go on trying for ten seconds.

@@ -145,6 +145,7 @@ func (w *worker) setMesh(m *mesh.Mesh) {
 	defer w.detours.mu.Unlock()
 	m.Avoid(w.detours.ranks)
 	w.mesh.Store(m)
+	w.meter.stores.ShareLink(m.Carried)
 }
 
 // Post leaves a note with the coordinator.

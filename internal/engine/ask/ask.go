@@ -63,7 +63,6 @@ type Asker struct {
 	now      time.Duration // in ticks
 	watching bool
 	late     map[int]bool
-	shunned  func(rank int) bool // or nil
 	copies   map[cause]*tally
 }
 
@@ -107,21 +106,12 @@ func (a *Asker) Late(rank int) bool {
 	return a.doubt(rank) != ""
 }
 
-// Shun has the ranks for which isSlow holds asked only after all others, until it is called again. Requests that wait for one are late.
-func (a *Asker) Shun(isSlow func(rank int) bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.shunned = isSlow
-}
-
-func (a *Asker) shuns(rank int) bool { return rank != Several && a.shunned != nil && a.shunned(rank) }
-
 // doubt returns why a request to a rank is late from the start, if it is.
 func (a *Asker) doubt(rank int) Why {
 	switch {
 	case rank != Several && rank != a.Rank() && a.round.Missing(lockstep.Rank(rank)):
 		return Missing
-	case a.late[rank], rank != a.Rank() && a.shuns(rank):
+	case a.late[rank]:
 		return Slow
 	}
 	return ""

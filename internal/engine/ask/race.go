@@ -1,7 +1,6 @@
 package ask
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -73,8 +72,7 @@ type Request struct {
 
 type server struct {
 	rank  int
-	try   int    // its place among the tries
-	tally *tally // nil for the first of those
+	tally *tally // nil for the first
 	won   bool
 }
 
@@ -130,10 +128,11 @@ type race[T any] struct {
 
 // enter returns the function that asks the nth server, or nil if there is no such server.
 func (r *race[T]) enter(server int, why Why) (run func()) {
-	ctx, try := r.asks(server, why)
-	if ctx == nil {
+	try, ok := nth(r.tries, server)
+	if !ok {
 		return nil
 	}
+	ctx := r.asks(r.ctx, server, try.Rank, why)
 	r.open = append(r.open, server)
 	return func() {
 		answer, err := try.Do(ctx)
@@ -187,42 +186,25 @@ func (r *race[T]) onResult(server int, answer *T, err error) {
 	r.end()
 }
 
-// choose returns the try of the nth server and its place, or -1 if there is none. A server that is new to the request is the
-// first that has not been asked, and is not shunned if there is such a one. A rank that is first itself is never far.
-func (r *race[T]) choose(n int) (chosen Try[T], place, first int) {
-	a, i := r.group.asker, -1
-	place = -1
-	for try := range r.tries {
-		if i++; i == 0 {
-			first = try.Rank
-		}
-		asked := slices.IndexFunc(r.servers, func(s server) bool { return s.try == i })
-		switch isNew := asked < 0 && n == len(r.servers); {
-		case asked == n, isNew && (!a.shuns(try.Rank) || i == 0 && first == a.Rank()):
-			return try, i, first
-		case isNew && place < 0:
-			chosen, place = try, i
+func nth[T any](all iter.Seq[T], n int) (none T, ok bool) {
+	for one := range all {
+		if n--; n < 0 {
+			return one, true
 		}
 	}
-	return chosen, place, first
+	return none, false
 }
 
-// asks notes that the nth server is asked. It returns its try and the context in which its bytes are counted, or nil if there is no such server.
-func (r *race[T]) asks(n int, why Why) (context.Context, Try[T]) {
-	q, a := r.Request, r.group.asker
+// asks notes that the nth server is asked, and returns the context in which its bytes are counted.
+func (q *Request) asks(ctx context.Context, n, rank int, why Why) context.Context {
+	a := q.group.asker
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	try, place, first := r.choose(n)
-	if place < 0 {
-		return nil, try
-	}
 	if q.count(); n == len(q.servers) {
-		q.servers, q.told, q.late = append(q.servers, server{rank: try.Rank, try: place}), false, ""
+		q.servers, q.told, q.late = append(q.servers, server{rank: rank}), false, ""
 		if n > 0 {
 			q.askedAt = q.waited
-		}
-		if place > 0 {
-			c := cause{q.group.work, first, cmp.Or(why, Slow)}
+			c := cause{q.group.work, q.servers[0].rank, why}
 			if a.copies[c] == nil {
 				a.copies[c] = &tally{}
 			}
@@ -231,10 +213,10 @@ func (r *race[T]) asks(n int, why Why) (context.Context, Try[T]) {
 		}
 		q.check()
 	}
-	if t := q.servers[n].tally; t != nil {
-		return context.WithValue(r.ctx, tallyKey{}, t), try
+	if n == 0 {
+		return ctx
 	}
-	return r.ctx, try
+	return context.WithValue(ctx, tallyKey{}, q.servers[n].tally)
 }
 
 // answeredBy notes that the nth server was the first to answer, while some others had yet to.

@@ -85,8 +85,8 @@ type Orders struct {
 	WindUp, Settle bool `json:",omitempty"`
 	// Stop ends its step at once.
 	Stop bool `json:",omitempty"`
-	// Slow are the ranks whose links are so slow that others should answer in their place.
-	Slow Ranges `json:",omitempty"`
+	// Slow comes with Stop, and says that the next round should do without the rank, for its link. The worker puts it in its Result.
+	Slow bool `json:",omitempty"`
 	// Hasty says that workers keep dying, so that each morsel is worth a seal, even if that ends a file.
 	Hasty bool `json:",omitempty"`
 	// Successor says that its rank has had another worker in this round.

@@ -21,11 +21,11 @@ func Deal(s *lockstep.Saved) (lockstep.Dealer, error) {
 		return nil, err
 	}
 	p := j.Step
-	if p.Phase == sampling || p.Phase == finishing || p.Phase == undoing || p.Phase == recutting {
+	if !p.hasDealer() {
 		return nil, nil
 	}
 	terms := schedule.Terms{
-		Life:    s.Lifetime,
+		Life: s.Lifetime, Takes: duration(p.Modelled), Slow: j.Setting.Slow, HasSurplus: p.Pace.HasSurplus,
 		IsRigid: p.Sides[skew.Probe].beginsInSequential,
 		Divide:  p.Sides[skew.Probe].divide,
 		Pieces: func(morsel split.Span) []plan.Piece {
@@ -36,6 +36,10 @@ func Deal(s *lockstep.Saved) (lockstep.Dealer, error) {
 		terms.MaxRows = max(most-j.Setting.Output.Written-p.Progress.Written, 1)
 	}
 	return DealerOf(&p.Progress, terms), nil
+}
+
+func (p *step) hasDealer() bool {
+	return p.Phase == joining || p.Phase == building || p.Phase == probing
 }
 
 // divide cuts rows that are dealt.

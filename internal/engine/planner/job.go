@@ -99,6 +99,8 @@ type setting struct {
 	Guarded bool
 	// Bulky is set once a plan.Done has been.
 	Bulky bool
+	// Slow are the ranks that the last round's dealer would have the next do without.
+	Slow plan.Ranges `json:",omitempty"`
 
 	saved *lockstep.Saved
 	// realMemory is the workers', where saved has their cap.

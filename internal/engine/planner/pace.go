@@ -83,9 +83,9 @@ func (p *step) sealsWaves(w work) bool {
 	return w.endsByTheClock() && p.writesOutput() && len(p.job.PartitionBy) == 0
 }
 
-// mayHaveSurplus reports whether a round of some work seals its waves, and a life has several.
+// mayHaveSurplus reports whether a round of some work seals its waves, and a life has two at least.
 func (p *step) mayHaveSurplus(w work) bool {
-	return p.sealsWaves(w) && p.wavesForLives(w) <= p.groups(w)
+	return p.sealsWaves(w) && p.wavesForLives(w) <= 2*p.groups(w) && p.Progress.Stalled == 0
 }
 
 // wavesForLives returns how many waves some work needs, since what a worker has not sealed when its life ends is lost.

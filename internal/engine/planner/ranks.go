@@ -13,6 +13,7 @@ func (p *step) attend() {
 	for _, rank := range p.saved.Absent {
 		a.Absent.Add(int(rank))
 	}
+	a.Absent = a.Absent.Union(p.job.Slow.Within(plan.Below(a.Ranks)))
 	p.Progress.Attend(a, [2]schedule.Source{&p.Sides[skew.Build], &p.Sides[skew.Probe]})
 	p.Fullest = p.Progress.Fullest()
 	if buckets != 0 && buckets != p.Progress.Set.Buckets { // The grids were for other partitions.

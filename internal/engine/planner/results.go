@@ -27,6 +27,7 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	worst := worstOf(results)
 	p.Overruns = 0
 	p.job.Bulky = p.job.Bulky || slices.ContainsFunc(seals, func(s schedule.Seal) bool { return s.Bulky })
+	p.noteSlow(results)
 	switch {
 	case p.Phase == sampling:
 		p.takeSample(worst.Sample)
@@ -65,6 +66,18 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 		p.Estimates.Grids = nil // Grids has all that is still needed of them.
 	}
 	return t, nil
+}
+
+func (p *step) noteSlow(results []plan.Result) {
+	if !p.hasDealer() {
+		return
+	}
+	p.job.Slow = nil
+	for rank, r := range results {
+		if r.Slow {
+			p.job.Slow.Add(rank)
+		}
+	}
 }
 
 // takeOverflow answers a round in which a rank was denied memory for its sets. The step is given up, unless they

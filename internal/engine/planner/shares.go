@@ -66,9 +66,9 @@ func (p *step) morsels(side skew.Side, slice split.Span, w work) []split.Span {
 }
 
 // wantsSmallWaves reports whether waves are downloaded whole, and one more costs little. Through the store each
-// costs a long wait, and if ranks are away, each lists the others in the plan that all get.
+// costs a long wait, and if ranks are away here and there, each lists the others in the plan that all get.
 func (p *step) wantsSmallWaves() bool {
-	return p.tables[skew.Probe].prefetches() && !p.viaStore() && len(p.Progress.Away) == 0
+	return p.tables[skew.Probe].prefetches() && !p.viaStore() && len(p.Progress.Away) <= place.Cut
 }
 
 // waveBytes returns the stored bytes that a wave should have.

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"lockstep"
-	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/exactjson"
 )
@@ -30,7 +29,7 @@ func newOrders() *orders {
 }
 
 // follow takes new ones until ctx ends or they say to stop.
-func (o *orders) follow(ctx context.Context, from <-chan []byte, asker *ask.Asker) error {
+func (o *orders) follow(ctx context.Context, from <-chan []byte) error {
 	for next := (plan.Orders{}); !next.Stop; {
 		select {
 		case <-ctx.Done():
@@ -44,7 +43,6 @@ func (o *orders) follow(ctx context.Context, from <-chan []byte, asker *ask.Aske
 				return lockstep.Fatal(err)
 			}
 		}
-		asker.Shun(next.Slow.Has)
 		o.change(func(last *plan.Orders) {
 			// A new coordinator may allow more again, but a file cannot leave a morsel out.
 			next.Keep, next.Quit = min(next.Keep, last.Keep), next.Quit || last.Quit

@@ -36,6 +36,8 @@ type output struct {
 	bulky    atomic.Bool
 	// sealing has the seals between morsels that may not be durable yet.
 	sealing []<-chan error
+	// ended counts the files that haste has ended.
+	ended int
 }
 
 // newOutput begins that of the work at some place. It must be closed.
@@ -79,13 +81,19 @@ func (o *output) count(b op.Batch) {
 	}
 }
 
-// sealIfCheap is for the time between two morsels. With haste it may end a file for that. An error comes again with the last seal.
+// mostEnded bounds the small files of one output, which each of its seals names.
+const mostEnded = 8
+
+// sealIfCheap is for the time between two morsels. With haste it may end a file for that, a few times. An error comes again with the last seal.
 func (o *output) sealIfCheap(note plan.Seal, haste bool) {
 	switch sink := o.files.(type) {
 	case *spool.Sink:
 		sink.Flush() // A wave's row groups end together, so a part that is not full would wait for all of the next.
 	case *write.Sink:
-		if note.Made, note.Written = o.made.Load(), sink.Rows(); sink.CanSeal() || haste && len(o.stage.Sink.Write.PartitionBy) == 0 {
+		if note.Made, note.Written = o.made.Load(), sink.Rows(); sink.CanSeal() {
+			o.sealing = append(o.sealing, sink.Seal(encode(note)))
+		} else if haste && o.ended < mostEnded && len(o.stage.Sink.Write.PartitionBy) == 0 {
+			o.ended++
 			o.sealing = append(o.sealing, sink.Seal(encode(note)))
 		}
 	}

@@ -73,7 +73,7 @@ func (s *rankRound) work(ctx context.Context) error {
 		return s.takeBuckets(all)
 	})
 	running.Go(func() error {
-		err := s.orders.follow(all, s.round.Orders(), s.asker)
+		err := s.orders.follow(all, s.round.Orders())
 		if err == nil {
 			stop(errCalledOff)
 		}
@@ -83,6 +83,7 @@ func (s *rankRound) work(ctx context.Context) error {
 	if successor, _ := s.orders.hold(func(o *plan.Orders) bool { return o.Successor }); successor || s.newcomer {
 		s.result.Left = cmp.Or(s.result.Left, plan.Replaced)
 	}
+	s.result.Slow, _ = s.orders.hold(func(o *plan.Orders) bool { return o.Slow })
 	if s.result.Deals = int(s.orders.deals.Load()); !s.result.Overflow.Any() {
 		s.result.Overflow.Set = s.denied
 	}

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"lockstep/internal/engine/plan"
@@ -47,6 +46,11 @@ type Terms struct {
 	// Life is a worker's, and MaxRows the most that the round may write. Either may be zero.
 	Life    time.Duration
 	MaxRows int64
+	// Takes is how long the round should take on sound links, and Slow has the ranks that it was planned to do without.
+	Takes time.Duration
+	Slow  plan.Ranges
+	// HasSurplus says that the round has more rows than a life can do.
+	HasSurplus bool
 }
 
 // A Dealer directs the workers of one round, from their seals alone. It gives those that are nearly through some work of whoever would
@@ -59,16 +63,18 @@ type Dealer struct {
 	workers  []*worker // by rank
 	rows     *rowDealer
 	buckets  *bucketDealer
+	links    links
 	dealAt   time.Duration
 	// latency is the longest that a worker has reported.
 	latency time.Duration
 	lastID  uint64
-	// slow has the ranks whose links are, and lost counts the workers that have been replaced.
-	slow plan.Ranges
+	// lost counts the workers that have been replaced.
 	lost int
 
 	// refused says that the planner must see a worker's result, so that nothing more is dealt.
 	refused bool
+	// regroups says the same of a round that is ended so that the next can do without the slow links.
+	regroups bool
 	// ending is when no more rows were to be begun, and rested when most workers had ended their own work after that. Each is never until then.
 	ending, rested          time.Duration
 	windsUp, settles, stops bool
@@ -132,7 +138,7 @@ func (d *Dealer) meet(rank int, id uint64) *worker {
 			d.tellAll()
 		}
 	}
-	w.id, w.since, w.stale = id, d.now, w.stale || w.successor || d.windsUp || d.stops || len(d.slow) > 0 || d.lost >= hastyLosses
+	w.id, w.since, w.stale = id, d.now, w.stale || w.successor || d.windsUp || d.stops || d.lost >= hastyLosses
 	return w
 }
 
@@ -185,7 +191,7 @@ func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Orders {
 }
 
 func (d *Dealer) orderOf(w *worker) plan.Orders {
-	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Settle: d.settles, Stop: d.stops, Successor: w.successor, Slow: d.slow, Hasty: d.lost >= hastyLosses}
+	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Settle: d.settles, Stop: d.stops, Successor: w.successor, Slow: d.stops && d.links.spared.Has(w.rank), Hasty: d.lost >= hastyLosses}
 	for _, t := range w.tasks {
 		if t.isDealt() {
 			o.Deals = append(o.Deals, t.deal)
@@ -198,11 +204,14 @@ func (d *Dealer) orderOf(w *worker) plan.Orders {
 }
 
 func (d *Dealer) advance() {
-	if d.ending == never && (d.refused || d.rows.areOver() || d.isTimeUp()) {
+	if d.now >= d.dealAt && !d.regroups {
+		d.links.review(d.now, d.workers)
+		d.regroups = d.ending == never && d.shouldRegroup()
+	}
+	if d.ending == never && (d.refused || d.regroups || d.rows.areOver() || d.isTimeUp()) {
 		d.ending, d.dealAt = d.now, d.now
 	}
-	if d.now >= d.dealAt && !d.refused {
-		d.findSlow()
+	if d.now >= d.dealAt && !d.refused && !d.regroups {
 		if d.dealAt = d.now + dealEvery + dealPerRank*time.Duration(len(d.workers)); d.ending == never {
 			d.rows.deal()
 		}
@@ -221,38 +230,6 @@ func (d *Dealer) advance() {
 func (d *Dealer) tellAll() {
 	for _, w := range d.workers {
 		w.stale = true
-	}
-}
-
-// Answering takes about half of what a link carries for an even share. So a link with less than slowRate of
-// the mean holds up every asker, even if others write its rows. It is trusted again at soundRate.
-const slowRate, soundRate = 0.5, 0.7
-
-// meanRate returns that of the live workers, or zero unless half of them have one.
-func (d *Dealer) meanRate() float64 {
-	var live, known, sum float64
-	for _, w := range d.workers {
-		if w.isLive() {
-			live, known, sum = live+1, known+min(w.rate, 1), sum+w.rate
-		}
-	}
-	if known == 0 || 2*known < live {
-		return 0
-	}
-	return sum / known
-}
-
-func (d *Dealer) findSlow() {
-	var slow plan.Ranges
-	mean := d.meanRate()
-	for _, w := range d.workers {
-		if w.rate > 0 && (w.rate < slowRate*mean || w.rate < soundRate*mean && d.slow.Has(w.rank)) {
-			slow.Add(w.rank)
-		}
-	}
-	if !slices.Equal(slow, d.slow) {
-		d.slow = slow
-		d.tellAll()
 	}
 }
 
@@ -275,9 +252,12 @@ func (d *Dealer) leastLife() time.Duration {
 	return least
 }
 
-// isTimeUp is false until some rows count. A round that outlasts its workers without that is planned smaller.
+// isTimeUp is false until some rows count, unless it takes the end of their files to seal any. A round that outlasts its workers without that is planned smaller.
 func (d *Dealer) isTimeUp() bool {
-	return d.rows.counted > 0 && (d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/5))
+	if d.rows.counted == 0 {
+		return d.HasSurplus && d.leastLife() < d.Life/5
+	}
+	return d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/5)
 }
 
 // isOver reports whether the round has nothing left that is worth waiting for.
@@ -288,6 +268,8 @@ func (d *Dealer) isOver() bool {
 	}
 	if d.ending == never {
 		return false
+	} else if d.regroups {
+		return d.canRegroup()
 	}
 	var live int
 	var awaited []*worker

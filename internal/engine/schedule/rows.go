@@ -25,6 +25,8 @@ type rowDealer struct {
 	seals, sealedWeight, sealedTime float64
 	// A worker's last seal is often quick, since its parts go up side by side. Those so far took lastTime, for lastDue at their workers' paces.
 	lastTime, lastDue float64
+	// won counts the deals that were sealed.
+	won int
 }
 
 // A share is a range of positions, cut wherever any task has begun or ended.
@@ -68,8 +70,6 @@ type queue struct {
 	// keep and quits are as in a plan.Orders.
 	keep  int
 	quits bool
-	// trimmed says that it has been cut to what its slow link can do.
-	trimmed bool
 	// It has sealed so much weight in so many busy seconds, and has been at its first task since some time into the round.
 	sealed, busy float64
 	since        time.Duration
@@ -172,7 +172,9 @@ func (r *rowDealer) sealed(w *worker, seal *Seal) {
 	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool {
 		has := t.share == seal.Share && seal.Units.Covers(plan.RangesOf(t.Span))
 		if has {
-			weight, own = weight+r.weightOf(t), !t.isDealt()
+			if weight, own = weight+r.weightOf(t), !t.isDealt(); !own {
+				r.won++
+			}
 		}
 		return has
 	})
@@ -250,6 +252,8 @@ type outlook struct {
 	takers []*worker
 	// anyQuick says that some live worker is not too slow.
 	anyQuick bool
+	// dealt counts the deals that workers have.
+	dealt int
 }
 
 // A worker that takes slowest times as long as is typical gets only work that does not hold the round up.
@@ -289,7 +293,7 @@ func (r *rowDealer) foresee(w *worker, typical, itsRate float64) (seals int) {
 	if w.pace, w.free = typical, 0; w.sealed > 0 {
 		w.pace = w.busy / w.sealed
 	}
-	if r.slow.Has(w.rank) {
+	if r.links.slow.Has(w.rank) {
 		w.pace = max(w.pace, typical*itsRate/w.rate)
 	}
 	if len(w.tasks) == 0 {
@@ -333,6 +337,9 @@ func (r *rowDealer) estimate() (o outlook) {
 	o.pace = pace
 	live, seals := 0, make([]int, len(r.workers))
 	for rank, w := range r.workers {
+		if first := slices.IndexFunc(w.tasks, (*task).isDealt); first >= 0 {
+			o.dealt += len(w.tasks) - first
+		}
 		if seals[rank] = r.foresee(w, pace, rate); w.isLive() {
 			live, o.anyQuick = live+1, o.anyQuick || w.pace <= slowest*o.pace
 		}
@@ -360,7 +367,7 @@ func (r *rowDealer) estimate() (o outlook) {
 		depth = 3
 	}
 	for rank, w := range r.workers {
-		if w.room = depth - seals[rank]; w.isLive() && w.room > 0 && (o.pace > 0 || !r.slow.Has(rank)) {
+		if w.room = depth - seals[rank]; w.isLive() && w.room > 0 && (o.pace > 0 || !r.links.slow.Has(rank)) {
 			o.takers = append(o.takers, w)
 		}
 	}
@@ -370,7 +377,6 @@ func (r *rowDealer) estimate() (o outlook) {
 // deal gives out the slices that would be sealed last, as long as a taker would clearly be sooner.
 func (r *rowDealer) deal() {
 	const mostMisses = 64 // keeps a call short when thousands of slices are a little late
-	r.trimSlow()
 	o := r.estimate()
 	if len(o.takers) == 0 {
 		return
@@ -381,7 +387,12 @@ func (r *rowDealer) deal() {
 	})
 	slices.SortFunc(o.late, func(a, b *slice) int { return cmp.Or(cmp.Compare(b.eta, a.eta), cmp.Compare(b.From, a.From)) })
 	misses, each := 0, len(o.takers)/max(len(o.late), 1)
+	// If all are late for want of cores or of the store, copies only add to that. So they begin with a few, and grow as they win.
+	copies := max(2*Helpers, len(r.workers)/8) + r.won - o.dealt
 	for _, s := range o.late {
+		if copies <= 0 && !math.IsInf(s.eta, 1) {
+			return
+		}
 		// A part is worth the requests for a file only if it takes about as long as they do.
 		parts := max(min(each, Helpers, int(2*s.weight*o.pace/r.dealCost())), 1)
 		if r.takerOf(&o, s, s.weight/float64(parts)) == nil {
@@ -398,6 +409,7 @@ func (r *rowDealer) deal() {
 			part := r.shares[s.share].of(span)[0]
 			if w := r.takerOf(&o, part, part.weight); w != nil {
 				r.give(w, part)
+				copies--
 			}
 		}
 		for _, w := range holders {
@@ -406,42 +418,11 @@ func (r *rowDealer) deal() {
 	}
 }
 
-// trimSlow leaves each slow worker only its link's part of the rows that are to do. It would ask for the others in vain, at the cost of those who answer.
-func (r *rowDealer) trimSlow() {
-	if len(r.slow) == 0 {
-		return
-	}
-	var weight, rates float64
-	for _, s := range r.shares {
-		weight += weightOf(slices.DeleteFunc(slices.Clone(s.slices), func(s *slice) bool { return s.done }))
-	}
-	mean := r.meanRate()
-	for _, w := range r.workers {
-		if w.isLive() {
-			rates += cmp.Or(w.rate, mean)
-		}
-	}
-	for rank := range r.slow.All {
-		w := r.workers[rank]
-		room := FAIR * weight * w.rate / rates
-		if w.trimmed {
-			continue
-		}
-		w.trimmed = true
-		w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool {
-			if room -= r.weightOf(t); room >= 0 || t.isDealt() {
-				return false
-			}
-			w.keep, w.stale = min(w.keep, t.number), true
-			return true
-		})
-	}
-}
-
-const FAIR = 0.9
-
 // isSooner reports whether a copy that ends at some time is worth making.
-func isSooner(ends, eta float64) bool { return 1.25*ends+leastGain.Seconds() < eta }
+func isSooner(ends, eta float64) bool { return isClearlyLess(ends, eta-leastGain.Seconds()) }
+
+// isClearlyLess compares two estimates.
+func isClearlyLess(a, b float64) bool { return 1.25*a < b }
 
 // takerOf returns the worker that would be first to seal so much of a slice, if that is worth it.
 func (r *rowDealer) takerOf(o *outlook, s *slice, weight float64) (best *worker) {

@@ -6,7 +6,7 @@
 //
 //	Attend   who is there, and so who has which rows      schedule.go, table.go
 //	Plan     the round's work and shares                  round.go
-//	Dealer   who takes over what while it runs, and when it ends   dealer.go, rows.go, buckets.go
+//	Dealer   who takes over what while it runs, and when it ends   dealer.go, rows.go, buckets.go, links.go
 //	Take     which seals count, and whether they add up   cover.go, take.go, set.go, gap.go, contents.go
 package schedule
 

@@ -198,6 +198,9 @@ func (m *Mesh) Routes() route.Report {
 	return routes
 }
 
+// Carried returns Arrived, and the bytes that it has given to its sockets.
+func (m *Mesh) Carried() [2]int64 { return [2]int64{m.Arrived(), m.status.arrivals.left.Load()} }
+
 // Arrived returns the bytes of frames with data that have come, for this rank or for others.
 func (m *Mesh) Arrived() int64 { return m.status.arrivals.arrived.Load() }
 

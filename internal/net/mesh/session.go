@@ -56,8 +56,8 @@ func (s *session) readFrame(count *arrivals) (routedFrame, error) {
 	return readFrame(s.conn, &s.envelope, count)
 }
 
-// arrivals has Report.Arrived and Report.Wasted.
-type arrivals struct{ arrived, wasted atomic.Int64 }
+// arrivals has Report.Arrived and Report.Wasted, and the bytes that have left.
+type arrivals struct{ arrived, wasted, left atomic.Int64 }
 
 // readFrame counts the bytes of a frame with data as they come, since a large one may take long.
 func readFrame(r io.Reader, envelope *[wire.EnvelopeSize]byte, count *arrivals) (routedFrame, error) {

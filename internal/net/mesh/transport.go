@@ -338,5 +338,6 @@ func (t *transport) transmit(l *link, out []byte) ([]byte, error) {
 	t.writes.Add(1)
 	n, err := l.socket.Write(out)
 	l.tally.Written += uint64(n)
+	t.arrivals.left.Add(int64(n))
 	return out[n:], err
 }

@@ -12,8 +12,8 @@ const (
 	sampleTime, samples = 250 * time.Millisecond, 3
 	// Once quickBytes have moved, a link that has half of its rate need not wait for all samples.
 	quickBytes = 1 << 20
-	// Samples are forgotten after gaugeMemory without a transfer.
-	gaugeMemory = 3 * time.Second
+	// Samples are forgotten after gaugeMemory without a transfer, so that a worker that is spared for its link is tried again.
+	gaugeMemory = 30 * time.Second
 	// Above unknownRate a link whose rate is not given may well be faster than the cores that drain it.
 	unknownRate = 10e6
 )
@@ -28,6 +28,15 @@ type gauge struct {
 	ways [2]sample
 	// rates are those of the last samples.
 	rates []float64
+	// others, unless it is nil, returns what else the link has carried each way.
+	others func() [2]int64
+}
+
+// ShareLink implements store.Client.ShareLink, which documents it.
+func (c *Client) ShareLink(carried func() [2]int64) {
+	c.gauge.mu.Lock()
+	defer c.gauge.mu.Unlock()
+	c.gauge.others, c.gauge.ways, c.gauge.rates = carried, [2]sample{}, nil
 }
 
 type sample struct {
@@ -41,13 +50,16 @@ type sample struct {
 
 func (s *sample) rate() float64 { return float64(s.bytes) / s.busy.Seconds() }
 
-// note is told, whenever a body has moved, when that began to, and what the link has carried one way in all.
+// note is told, whenever a body has moved, when that began to, and what all bodies have moved that way.
 func (g *gauge) note(way int, began, now time.Time, carried int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := &g.ways[way]
 	if g.forgetIfIdle(now); now.Before(s.at) {
 		return
+	}
+	if g.others != nil {
+		carried += g.others()[way]
 	}
 	if !began.After(s.at) && carried > s.carried {
 		s.bytes, s.busy = s.bytes+carried-s.carried, s.busy+now.Sub(s.at)

@@ -93,13 +93,10 @@ func (w *Watch) Moved(n int) error {
 // gauge tells the Client's gauge that the try's body has moved. stored is all that has gone that way to or from stores.
 func (w *Watch) gauge(way int, stored int64) {
 	w.mu.Lock()
-	now, others := time.Now(), w.others
+	now := time.Now()
 	w.began = cmp.Or(w.began, now)
 	began := w.began
 	w.mu.Unlock()
-	if others != nil {
-		stored += others()
-	}
 	w.kind.client.gauge.note(way, began, now, stored)
 }
 
