@@ -3,6 +3,7 @@ package planner
 import (
 	"lockstep"
 	"lockstep/internal/engine/place"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
 )

@@ -204,15 +204,17 @@ func (d *Dealer) orderOf(w *worker) plan.Orders {
 }
 
 func (d *Dealer) advance() {
-	if d.now >= d.dealAt && !d.regroups {
+	due := d.now >= d.dealAt
+	if due {
+		d.dealAt = d.now + dealEvery + dealPerRank*time.Duration(len(d.workers))
 		d.links.review(d.now, d.workers)
-		d.regroups = d.ending == never && d.shouldRegroup()
+		d.regroups = d.regroups || d.ending == never && d.shouldRegroup()
 	}
 	if d.ending == never && (d.refused || d.regroups || d.rows.areOver() || d.isTimeUp()) {
-		d.ending, d.dealAt = d.now, d.now
+		d.ending, due = d.now, true
 	}
-	if d.now >= d.dealAt && !d.refused && !d.regroups {
-		if d.dealAt = d.now + dealEvery + dealPerRank*time.Duration(len(d.workers)); d.ending == never {
+	if due && !d.refused && !d.regroups {
+		if d.ending == never {
 			d.rows.deal()
 		}
 		d.buckets.deal()

@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,9 +14,10 @@ import (
 // See journal/slow-links.md.
 
 const (
-	// A link is slow if it has under slowRate of the mean. With as many keys as any, it then sets the pace: it needs
-	// ownersPart of the time that it would for a whole share.
-	slowRate, ownersPart = 0.5, 0.7
+	// An owner's keys and answers take ownersPart of the time that its link would need for all of its share.
+	ownersPart = 0.7
+	// Askers pass over one owner in passedOver at little cost.
+	passedOver = 5
 	// Links must have been slow for steadyFor, which has a second heartbeat of each.
 	steadyFor = 400 * time.Millisecond
 	// regrouping is what it takes to end a round and to load the buckets anew.
@@ -23,55 +26,54 @@ const (
 
 // links is what the Dealer makes of the workers' rates.
 type links struct {
-	slow plan.Ranges
-	// spared is empty, or else the slow ones, without which rounds have been much sooner since some time.
+	// mean is that of the rates, or zero if too few are known.
+	mean float64
+	// spared has the ranks without which a round would be much sooner, as some have been since a time.
 	spared plan.Ranges
 	since  time.Duration
-	// A round takes so many times as long as on sound links, with the slow ones and without them.
+	// A round takes so many times as long as on the best links, with those ranks and without them.
 	with, without float64
 }
 
+// isSlow reports whether a worker's link has under half of the mean rate.
+func (l *links) isSlow(w *worker) bool { return w.rate > 0 && 2*w.rate < l.mean }
+
 func (l *links) review(now time.Duration, workers []*worker) {
-	var live, gauged, sum, best float64
-	for _, w := range workers {
-		if w.isLive() {
-			live, gauged, sum, best = live+1, gauged+min(w.rate, 1), sum+w.rate, max(best, w.rate)
+	live := slices.DeleteFunc(slices.Clone(workers), func(w *worker) bool { return !w.isLive() })
+	slices.SortFunc(live, func(a, b *worker) int { return cmp.Compare(b.rate, a.rate) })
+	all, gauged := float64(len(live)), slices.DeleteFunc(slices.Clone(live), func(w *worker) bool { return w.rate == 0 })
+	since := l.since
+	if *l = (links{since: now, without: math.Inf(1)}); len(gauged) == 0 || 2*len(gauged) < len(live) {
+		return
+	}
+	// The fastest so many have all rows, and the last of them an even part of the keys. A slow link takes longer to gauge than a sound one.
+	best, sum, kept := gauged[0].rate, 0.0, 0
+	for i, w := range gauged {
+		sum += w.rate
+		if takes := all * best * max(1/sum, ownersPart/float64(i+1)/w.rate); takes < l.without {
+			l.without, kept = takes, i+1
 		}
 	}
-	var rates []float64
-	l.slow = nil
-	for _, w := range workers {
-		if 2*gauged >= live && w.isLive() && w.rate > 0 && w.rate < slowRate*sum/gauged {
-			l.slow.Add(w.rank)
-			rates = append(rates, w.rate)
+	l.mean = sum / float64(len(gauged))
+	last := len(gauged) - 1 - len(live)/passedOver
+	if l.with = ownersPart * best / gauged[last].rate; l.isSlow(gauged[last]) && isClearlyLess(l.without, l.with) {
+		for _, w := range live[kept:] {
+			l.spared = append(l.spared, plan.Range{From: w.rank, To: w.rank + 1})
 		}
+		l.spared, l.since = plan.Ranges(nil).Union(l.spared), since
 	}
-	if l.spared = nil; 3*len(rates) > int(live) {
-		slices.Sort(rates)
-		for _, rate := range rates {
-			sum -= rate
-		}
-		l.with, l.without = ownersPart*best/rates[int(live)/3], gauged*best/sum // Askers pass over a third.
-		if isClearlyLess(l.without, l.with) {
-			l.spared = l.slow
-			return
-		}
-	}
-	l.since = now
 }
 
-// shouldRegroup reports whether the rest of the round would be done sooner by another. One that has counted nothing is not followed by a second.
+// shouldRegroup reports whether the rest of the round would be done sooner by another.
 func (d *Dealer) shouldRegroup() bool {
 	l, left := &d.links, d.Takes.Seconds()
-	if 3*l.spared.Without(d.Slow).Len() <= len(d.workers)-d.progress.Away.Len() || d.now-l.since < steadyFor || d.progress.Stalled > 0 {
+	if passedOver*l.spared.Without(d.Slow).Len() <= len(d.workers)-d.progress.Away.Len() || d.now-l.since < steadyFor || d.isPatient() {
 		return false
 	}
-	with := left*l.with - d.now.Seconds()
 	if d.rows.counted > 0 {
 		left *= 1 - float64(d.rows.counted)/float64(d.rows.rows)
-		with = left * l.with
 	}
-	return isClearlyLess(left*l.without+regrouping.Seconds(), with)
+	return left*l.without+regrouping.Seconds() < left*l.with-(d.now-l.since).Seconds() // What they have done since then may not be sealed yet.
 }
 
 // canRegroup reports whether the sound workers have sealed what they had written, and the owners have saved the flags for that.
