@@ -23,6 +23,8 @@ var stragglerFaults = map[string]scenario{
 	// So many are late only once they have taken about eight times as long as the healthy ones.
 	"half-are-stragglers": {s3: true, calm: true, slow: true, needsCores: true, script: goOnWithoutTheSlowHalf,
 		faults: []string{on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [1, 2, 5, 6]`)}},
+	"most-links-are-slow-by-lookup":  mostLinksSlow("full", "lookup"),
+	"most-links-are-slow-by-shuffle": mostLinksSlow("", "shuffle"),
 	"all-links-lossy-alike": {s3: true, calm: true, slow: true,
 		faults: []string{on("shuffled", 3, `"do": "lose", "share": 1, "loss": 0.1, "from": ["peers", "store"], "for": "8s"`)}},
 	"all-workers-short-of-cpu-alike": {s3: true, calm: true,

@@ -1,10 +1,14 @@
 package pairs_test
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"lockstep"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/schedule"
+	"lockstep/internal/exactjson"
 )
 
 // A wayward dealer is the program's own, with a clock that is wrong and a memory that fails. Its orders are only hints, so no answer may change.
@@ -18,6 +22,10 @@ type wayward struct {
 	// After so many seals the round's time is up, and after so many a new dealer takes over. Zero is never.
 	timeUp, takeover int
 	origin           time.Duration
+	// After slowAfter seals, it takes the links of the ranks with a bit in slow for nearly dead. With haste, every morsel is sealed.
+	slowAfter         int
+	slow              uint64
+	haste, hasOrdered bool
 }
 
 func (f *faults) dealer(s *lockstep.Saved, deal func(*lockstep.Saved) (lockstep.Dealer, error)) (lockstep.Dealer, error) {
@@ -36,6 +44,9 @@ func (f *faults) dealer(s *lockstep.Saved, deal func(*lockstep.Saved) (lockstep.
 		if oneIn(f.random, 3) {
 			*after = 1 + f.random.IntN(3*s.Ranks)
 		}
+	}
+	if d.haste = oneIn(f.random, 3); oneIn(f.random, 3) {
+		d.slowAfter, d.slow = f.random.IntN(2*s.Ranks), f.random.Uint64()
 	}
 	f.probes.note("  the dealer's clock runs %d times as fast", d.speed)
 	return d, nil
@@ -64,5 +75,27 @@ func (d *wayward) Sealed(now time.Duration, s lockstep.Seal) (err error) {
 }
 
 func (d *wayward) Deal(now time.Duration, ranks []lockstep.RankState) []lockstep.Order {
-	return d.Dealer.Deal(d.clock(now), ranks)
+	for rank := range ranks {
+		if ranks[rank].Rate = 1e9; d.slow>>rank&1 == 1 && len(d.seals) >= d.slowAfter {
+			ranks[rank].Rate = 1
+		}
+	}
+	orders := d.Dealer.Deal(d.clock(now), ranks)
+	if d.haste && !d.hasOrdered { // A worker that nobody overtakes has no order until the end.
+		for rank := range ranks {
+			orders = slices.Insert(orders, 0, lockstep.Order{Rank: lockstep.Rank(rank), Data: must(exactjson.Marshal(plan.Orders{Keep: math.MaxInt}))})
+		}
+	}
+	d.hasOrdered = true
+	for i := range orders {
+		var o plan.Orders
+		if err := exactjson.Unmarshal(orders[i].Data, &o); err != nil {
+			panic(err)
+		}
+		if o.Hasty = o.Hasty || d.haste; o.Slow {
+			d.befell(slowLinks)
+		}
+		orders[i].Data = must(exactjson.Marshal(o))
+	}
+	return orders
 }

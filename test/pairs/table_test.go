@@ -46,6 +46,7 @@ const (
 	deadSeal     recovery = "a dead worker's seal"
 	timeUp       recovery = "time is up"
 	newDealer    recovery = "new dealer"
+	slowLinks    recovery = "slow links"
 	leftover     recovery = "a round for what was left"
 	reflagging   recovery = "reflagging"
 	remadeMorsel          = recovery(rare.RemadeMorsel)
@@ -58,7 +59,7 @@ var (
 	joins      = []kind{inner, left, right, full, semi, anti}
 	kinds      = append(slices.Clone(joins), groups, sorts)
 	paths      = []path{earlyGrouping, sifting, mirroring, slabs, heavyKeys, broadcast, spill, fallBack}
-	recoveries = []recovery{secondCopy, dealtMorsel, dealtBuckets, deadSeal, timeUp, newDealer, leftover, reflagging, remadeMorsel, rollback, newPlan, resized}
+	recoveries = []recovery{secondCopy, dealtMorsel, dealtBuckets, deadSeal, timeUp, newDealer, slowLinks, leftover, reflagging, remadeMorsel, rollback, newPlan, resized}
 )
 
 // A route is a path in a step of some kind.
@@ -92,9 +93,9 @@ func (p pair) isPossible() bool {
 	return p.route.isPossible() && (p.recovery != reflagging || mayHaveFlags) && (p.recovery != dealtMorsel || slices.Contains(joins, p.kind))
 }
 
-// isDemanded leaves out an inner join's reflagging, which only a part that one key fills can need.
+// isDemanded leaves out an inner join's reflagging, which only a part that one key fills can need, and slow links, which a short round outruns.
 func (p pair) isDemanded() bool {
-	return p.isPossible() && (p.kind != inner || p.recovery != reflagging)
+	return p.isPossible() && p.recovery != slowLinks && (p.kind != inner || p.recovery != reflagging)
 }
 
 // routes returns those that are possible.

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"testing"
+	"time"
 
 	"lockstep/internal/engine/skew"
 )
@@ -37,6 +38,26 @@ func TestAWaveTakesASlowLinkOnlySecondsAndStillFillsAPart(t *testing.T) {
 	p.Plan = PlanLookup
 	if size := p.waveBytes(p.rest(probing)) / (1 << 20); size < 6 || size > 12 {
 		t.Errorf("a wave has %.0f MiB", size)
+	}
+}
+
+func TestOnlyARoundThatSealsItsWavesGetsMoreThanALifeCanDo(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(*step)
+		surplus bool
+	}{
+		"a lookup":                         {func(*step) {}, true},
+		"a shuffle":                        {func(p *step) { p.Plan = PlanShuffle }, false},
+		"after a round that counted none":  {func(p *step) { p.Progress.Stalled = 1 }, false},
+		"with row groups that fill a life": {func(p *step) { p.Pace.Slowdown = 100 }, false},
+	} {
+		p := onSlowLinks(t, 5*time.Minute, 200).Step
+		p.Plan, p.Pace.Slowdown = PlanLookup, 1
+		c.change(p)
+		all := p.rest(probing)
+		if lives := p.Pace.Slowdown * p.workSeconds(all.part(p.rounds(all))) / p.life(); lives > 1 != c.surplus {
+			t.Errorf("%s: a round is to take %.2f lives", name, lives)
+		}
 	}
 }
 

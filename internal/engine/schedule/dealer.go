@@ -132,11 +132,12 @@ func (d *Dealer) meet(rank int, id uint64) *worker {
 		return w
 	case w.id != 0:
 		last := w
-		w = &worker{rank: rank, successor: true, queue: d.rows.inherit(last)}
-		d.buckets.drop(last, func(*bucketDeal) bool { return true })
-		if d.workers[rank], d.lost = w, d.lost+1; d.lost == hastyLosses {
+		if d.lost++; d.lost == hastyLosses {
 			d.tellAll()
 		}
+		w = &worker{rank: rank, successor: true, queue: d.rows.inherit(last)}
+		d.buckets.drop(last, func(*bucketDeal) bool { return true })
+		d.workers[rank] = w
 	}
 	w.id, w.since, w.stale = id, d.now, w.stale || w.successor || d.windsUp || d.stops || d.lost >= hastyLosses
 	return w
@@ -208,7 +209,7 @@ func (d *Dealer) advance() {
 	if due {
 		d.dealAt = d.now + dealEvery + dealPerRank*time.Duration(len(d.workers))
 		d.links.review(d.now, d.workers)
-		d.regroups = d.regroups || d.ending == never && d.shouldRegroup()
+		d.regroups = d.regroups || (d.ending == never || d.rows.at < 0) && !d.refused && d.shouldRegroup()
 	}
 	if d.ending == never && (d.refused || d.regroups || d.rows.areOver() || d.isTimeUp()) {
 		d.ending, due = d.now, true

@@ -73,9 +73,117 @@ func TestAFaultCostsOnlyItsPartOfTheWorkAndNoRound(t *testing.T) {
 
 func (r *run) slow(rank int, times int) {
 	w := r.workers[rank]
-	w.cost *= time.Duration(times)
+	w.cost, w.rate = w.cost*time.Duration(times), w.rate/int64(times)
 	for _, j := range slices.Concat(w.lanes[:]...) {
 		j.left *= time.Duration(times)
+	}
+}
+
+func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
+	for name, c := range map[string]struct {
+		at            time.Duration
+		slow, times   int
+		stalled       int
+		ends, spares  bool
+		shuffle, blip bool
+	}{
+		"most from the start":    {slow: 4, times: 10, ends: true, spares: true},
+		"most in a shuffle":      {slow: 4, times: 10, shuffle: true, ends: true, spares: true},
+		"most half way":          {at: 5 * time.Second, slow: 4, times: 10, ends: true, spares: true},
+		"one":                    {slow: 1, times: 10},
+		"all alike":              {slow: 6, times: 10},
+		"most by a half":         {slow: 4, times: 2},
+		"most for one heartbeat": {slow: 4, times: 10, blip: true},
+		"after empty rounds":     {slow: 4, times: 10, stalled: patientStalls, spares: true},
+	} {
+		w := evenWorld(t, c.shuffle)
+		w.gauged, w.p.Stalled = true, c.stalled
+		w.script = func(r *run) {
+			for rank := range c.slow {
+				once(c.at, func(r *run) { r.slow(rank, c.times) })(r)
+				if c.blip && r.now == c.at+steadyFor-2*tick {
+					r.workers[rank].rate = r.workers[5].rate
+				}
+			}
+		}
+		r := w.newRun(w.plan()).finish()
+		r.take()
+		if ended := r.now < c.at+2*longWait && !w.finished(); ended != c.ends || slices.Equal(w.spared, plan.Below(c.slow)) != c.spares {
+			t.Errorf("%s: the round took %v, and has spared %v", name, r.now, w.spared)
+		}
+		if c.at > 0 && (w.p.Tables[skew.Probe].Done() < 24 || w.p.Shape.FlagsLost) {
+			t.Errorf("%s: %d rows count, and the flags were lost: %v", name, w.p.Tables[skew.Probe].Done(), w.p.Shape.FlagsLost)
+		}
+		w.script = nil
+		w.finish(1)
+	}
+}
+
+func TestARoundWithASurplusIsWoundUpEvenIfNothingIsSealedYet(t *testing.T) {
+	w := evenWorld(t, false)
+	w.tables[skew.Build], w.morsels, w.life = nil, 1, 10*time.Second
+	woundUp := never
+	w.script = func(r *run) {
+		if r.dealer.HasSurplus = true; r.workers[0] != nil && r.workers[0].orders.WindUp {
+			woundUp = min(woundUp, r.now)
+		}
+	}
+	if w.newRun(w.plan()).finish(); woundUp < w.life/2 || woundUp > w.life*4/5 {
+		t.Errorf("it was wound up after %v", woundUp)
+	}
+}
+
+func TestWorkThatIsUnluckyAmongSteadyDeathsIsStillDoneInItsRound(t *testing.T) {
+	w, unlucky := evenWorld(t, false), 0
+	w.noSuccessors = true
+	w.script = func(r *run) {
+		for rank, worker := range r.workers {
+			holds := worker.id == 3 && r.now > 3*time.Second || slices.ContainsFunc(worker.orders.Deals, func(d plan.Deal) bool { return plan.RangesOf(d.Morsel.Span).Has(23) })
+			if holds && unlucky < mostLosses {
+				unlucky++
+				r.start(rank)
+			} else if rank > 2 && r.now == 2500*time.Millisecond {
+				r.start(rank)
+			}
+		}
+		if hasty := r.workers[0].orders.Hasty; hasty != (r.now > 2500*time.Millisecond) {
+			t.Fatalf("after %v, haste is %v", r.now, hasty)
+		}
+	}
+	if w.finish(1); unlucky < mostLosses {
+		t.Errorf("row 23 has lost only %d workers", unlucky)
+	}
+}
+
+// All wait long for something that they share, as for the cores of one machine. Then most stay behind, and no copy is any quicker.
+func TestCopiesThatDoNotWinStayFew(t *testing.T) {
+	const ranks = 400
+	p := &Progress{Shape: Shape{NoDeciding: true}}
+	table := slices.Repeat(groups{{Rows: 1000}}, ranks)
+	p.Attend(Attendance{Ranks: ranks}, [2]Source{groups{}, table})
+	_, shares := p.Plan(Wish{Stages: stages, Reads: [2]bool{skew.Probe: true}, Parts: 1, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
+	d := NewDealer(p, Terms{
+		Divide: func(s split.Span, n int) []split.Span { return table.Offsets().Divide(s, n, 0) },
+		Pieces: func(split.Span) []plan.Piece { return nil },
+	})
+	present := make([]Presence, ranks)
+	for rank := range present {
+		present[rank].Worker = uint64(1 + rank)
+	}
+	d.Deal(0, present)
+	for rank := range ranks * 9 / 10 {
+		must(t, d.Sealed(20*time.Second, Seal{Rank: rank, Worker: uint64(1 + rank), Seal: plan.Seal{Share: rank, Units: plan.RangesOf(shares[rank].Morsels[0][0].Span)}}))
+	}
+	deals := map[uint64]bool{}
+	for now := 20 * time.Second; now < 30*time.Second; now += tick {
+		for _, o := range d.Deal(now, present) {
+			for _, deal := range o.Deals {
+				deals[deal.ID] = true
+			}
+		}
+	}
+	if len(deals) == 0 || len(deals) > ranks/8+Helpers {
+		t.Errorf("there were %d deals", len(deals))
 	}
 }
 

@@ -70,10 +70,14 @@ func (d *Dealer) shouldRegroup() bool {
 	if passedOver*l.spared.Without(d.Slow).Len() <= len(d.workers)-d.progress.Away.Len() || d.now-l.since < steadyFor || d.isPatient() {
 		return false
 	}
+	again := left
 	if d.rows.counted > 0 {
 		left *= 1 - float64(d.rows.counted)/float64(d.rows.rows)
+		again = left
+	} else {
+		left = max(left-l.since.Seconds(), left/4)
 	}
-	return left*l.without+regrouping.Seconds() < left*l.with-(d.now-l.since).Seconds() // What they have done since then may not be sealed yet.
+	return again*l.without+regrouping.Seconds() < left*l.with-(d.now-l.since).Seconds() // What they have done since then may not be sealed yet.
 }
 
 // canRegroup reports whether the sound workers have sealed what they had written, and the owners have saved the flags for that.

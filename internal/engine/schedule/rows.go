@@ -223,7 +223,7 @@ func (r *rowDealer) inherit(last *worker) queue {
 		for _, s := range r.slicesOf(t) {
 			// Where workers die whatever they do, some work is bound to be unlucky.
 			s.losses++
-			s.isSuspect = s.losses >= 2*mostLosses || s.losses >= mostLosses && (r.counted == 0 || r.lost < 2*s.losses)
+			s.isSuspect = s.losses >= 2*mostLosses || s.losses >= mostLosses && (r.counted == 0 || r.lost-s.losses < mostLosses)
 		}
 		r.recount(t.share)
 	}

@@ -39,6 +39,9 @@ type world struct {
 	morsels      int
 	script       func(*run)
 	noSuccessors bool
+	// gauged says that workers' links are known to be as slow as they are. The last round has spared some.
+	gauged bool
+	spared plan.Ranges
 	// took and deals are of all rounds so far.
 	took  time.Duration
 	deals int
@@ -100,6 +103,7 @@ func (w *world) plan() ([]plan.Work, []plan.Share) {
 			a.Absent.Add(rank)
 		}
 	}
+	a.Absent = a.Absent.Union(w.spared.Within(plan.Below(w.ranks)))
 	w.p.Attend(a, [2]Source{w.tables[0], w.tables[1]})
 	if present := w.ranks - w.p.Away.Len(); present < max(a.Least, 1) || present > max(a.Least, 1) && len(a.Absent.Without(w.p.Away)) > 0 {
 		w.Fatalf("with %+v, the ranks %v are away", a, w.p.Away)
@@ -185,6 +189,7 @@ func eachWorld(t *testing.T, n int, test func(*world)) {
 func TestEveryRowMeetsEveryBucketOnceWhateverGoesWrong(t *testing.T) {
 	eachWorld(t, *seeds, func(w *world) {
 		w.trouble, w.p.Shape.Dispensable = 0.5*w.Float64(), w.IntN(3) == 0
+		w.gauged = w.IntN(2) == 0
 		if w.IntN(3) == 0 {
 			w.heavy, w.heavyWeight = split.Span{From: 3, To: 9}, 10
 		}

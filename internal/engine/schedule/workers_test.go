@@ -40,8 +40,10 @@ type paperWorker struct {
 	// cost is the time that a unit of its work takes, and frozen how long it will do nothing.
 	cost, frozen time.Duration
 	born         time.Duration
-	orders       plan.Orders
-	taken        map[uint64]bool
+	// rate is what its link is said to carry.
+	rate   int64
+	orders plan.Orders
+	taken  map[uint64]bool
 	// lanes go on side by side: its rows, its buckets, and the buckets that it is dealt beside a Scanning.
 	lanes [3][]*job
 	// heard has the positions whose keys its own buckets have.
@@ -75,6 +77,8 @@ func (r *run) takeOver() {
 	r.dealerAt, r.dealer = r.now, NewDealer(r.p, Terms{
 		FirstID: r.Uint64() >> 12,
 		Life:    r.life,
+		Takes:   r.cost * time.Duration(r.tables[skew.Probe].all().Rows()) / time.Duration(r.ranks),
+		Slow:    r.spared,
 		Divide:  func(s split.Span, n int) []split.Span { return r.tables[skew.Probe].Offsets().Divide(s, n, 0) },
 		Pieces:  func(split.Span) []plan.Piece { return nil },
 	})
@@ -110,7 +114,7 @@ func (r *run) finish() *run {
 			switch {
 			case w != nil:
 				w.step()
-				present[rank] = Presence{Worker: w.id, Missing: w.frozen > time.Second, Finished: r.finished[rank], Left: max(r.life-r.now+w.born, 0)}
+				present[rank] = Presence{Worker: w.id, Missing: w.frozen > time.Second, Finished: r.finished[rank], Left: max(r.life-r.now+w.born, 0), Rate: w.rate}
 				over = over && r.finished[rank]
 			case r.vacant[rank] > 2*time.Second && (r.IntN(40) == 0 && !r.noSuccessors):
 				r.start(rank)
@@ -156,6 +160,9 @@ func (r *run) start(rank int) {
 	w := &paperWorker{run: r, rank: rank, id: r.lastID, born: r.now, cost: r.cost, orders: plan.Orders{Keep: 1 << 30}, taken: map[uint64]bool{}}
 	if r.workers[rank] = w; r.fault() {
 		w.cost *= 10
+	}
+	if w.rate = int64(1e6 * r.cost / w.cost); !r.gauged {
+		w.rate = 0
 	}
 	if r.finished[rank] {
 		return
@@ -452,6 +459,12 @@ func (r *run) take() Taken {
 	for _, kept := range taken.Kept {
 		r.effects[kept]()
 		r.written += r.seals[kept].Written
+	}
+	r.spared = nil
+	for rank, w := range r.workers {
+		if w != nil && w.orders.Slow {
+			r.spared.Add(rank)
+		}
 	}
 	r.took += cmp.Or(r.now, tick)
 	return taken
