@@ -155,9 +155,13 @@ func TestAnUploadIsRemovedUnlessASealIsDurable(t *testing.T) {
 
 func TestSealsBecomeDurableInTurnAndKeepTheInterval(t *testing.T) {
 	data := make([]byte, 20<<20)
-	for interval, want := range map[time.Duration][]float64{0: {1, 1, 2, 2}, 3 * time.Second: {1, 4, 7, 10}} {
+	for limits, want := range map[contract.Limits][]float64{
+		{LinkRate: 4e6}: {1, 1, 2, 2}, {LinkRate: 4e6, FlushInterval: 3 * time.Second}: {1, 4, 7, 10},
+		{LinkRate: 1e6}: {1, 2, 3, 4}, // where one part fills the link for seconds
+	} {
+		interval := limits.FlushInterval
 		synctest.Test(t, func(t *testing.T) {
-			u := NewUpload(t.Context(), request.NewClient(contract.Limits{LinkRate: 1e6, FlushInterval: interval}), "key", &slowSink{T: t, written: data}, nil)
+			u := NewUpload(t.Context(), request.NewClient(limits), "key", &slowSink{T: t, written: data}, nil)
 			u.ExpectSeals()
 			began := time.Now()
 			var waits []func() (contract.Staged, error)
