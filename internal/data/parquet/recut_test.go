@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -9,6 +10,21 @@ import (
 
 	ct "lockstep/internal/data/columnar/columnartest"
 )
+
+var errEnough = errors.New("enough")
+
+// A firstRecut is a RecutWriter that takes a few parts.
+type firstRecut struct {
+	bytes.Buffer
+	recut Recut
+}
+
+func (w *firstRecut) IsFull() bool { return w.Len() > 20*RecutPart }
+
+func (w *firstRecut) End(r Recut) error {
+	w.recut = r
+	return errEnough
+}
 
 // withRecuts returns f with the recuts of the chosen stretches, and their stores.
 func withRecuts(t *testing.T, f *File, codec Codec, choose func() bool) (_ *File, stores []*memoryStore) {
@@ -19,11 +35,17 @@ func withRecuts(t *testing.T, f *File, codec Codec, choose func() bool) (_ *File
 				if !choose() {
 					continue
 				}
-				var out bytes.Buffer
-				r, err := f.WriteRecut(t.Context(), Stretch{g.chunkID(leaf), s[0], s[1]}, &out, ReadOptions{}, codec)
-				ct.Check(t, err)
-				stores = append(stores, &memoryStore{data: out.Bytes()})
-				with = with.WithRecut(r, stores[len(stores)-1])
+				// Each is given up after its first recut, and begun again from there.
+				for rest := (Stretch{g.chunkID(leaf), s[0], s[1]}); rest.Start < rest.Stop; {
+					var out firstRecut
+					if err := f.WriteRecuts(t.Context(), rest, &out, ReadOptions{}, codec); err == nil {
+						break // It has no rows.
+					} else if !errors.Is(err, errEnough) {
+						t.Fatal(err)
+					}
+					stores = append(stores, &memoryStore{data: out.Bytes()})
+					with, rest.Start = with.WithRecut(out.recut, stores[len(stores)-1]), out.recut.Stop
+				}
 			}
 		}
 	}
@@ -51,6 +73,21 @@ func TestRecutsGiveTheRowsOfTheirChunks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRecutsThatOverlapGiveNoRowTwice(t *testing.T) {
+	r := ct.Seeded(t)
+	s := ct.RandomSchema(t, r)
+	b := ct.RandomBatch(r, s, 1000)
+	f := open(t, write(t, s, WriteOptions{}, b))
+	for leaf := range s.Leaves {
+		for _, stretch := range [][2]float64{{0, 0.5}, {0.3, 1}} {
+			var out firstRecut
+			_ = f.WriteRecuts(t.Context(), Stretch{f.Groups[0].chunkID(leaf), stretch[0], stretch[1]}, &out, ReadOptions{}, Snappy)
+			f = f.WithRecut(out.recut, &memoryStore{data: out.Bytes()})
+		}
+	}
+	ct.SameRows(t, readRows(t, f, 450, 550, ReadOptions{Window: 1 << 10, Waste: 1}), ct.Spell(b)[450:550])
 }
 
 func TestReadersThatShareOnePageFetchItsRecutAboutOnce(t *testing.T) {

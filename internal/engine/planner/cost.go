@@ -282,8 +282,12 @@ func (p *step) inWaves(w work) work {
 	const worthwhile = 0.985
 	share := w.rows[skew.Probe] / float64(max(p.Sides[skew.Probe].Rows, 1))
 	files, groups := share*float64(len(p.tables[skew.Probe].Catalog.Files)), p.groups(w)
-	if w.phase == probing {
-		w.waves = max(w.waves, int(min(p.wavesForLives(w), groups)))
+	if w.phase == probing { // What a worker has not sealed when its life ends is lost.
+		wavesInALife := 4.0
+		if p.spec.Spool != nil { // whose seals need no part of 5 MiB
+			wavesInALife = 8
+		}
+		w.waves = max(w.waves, int(min(math.Round(wavesInALife*p.lives(w)), groups)))
 	}
 	if p.wantsSmallWaves() {
 		w.waves = max(w.waves, int(min(math.Round(min(w.rows[skew.Probe]*p.tables[skew.Probe].Stored, p.roundInput(w))/p.waveBytes(w)), groups)))

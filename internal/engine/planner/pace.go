@@ -85,14 +85,11 @@ func (p *step) sealsWaves(w work) bool {
 
 // mayHaveSurplus reports whether a round of some work seals its waves, and a life has two at least.
 func (p *step) mayHaveSurplus(w work) bool {
-	return p.sealsWaves(w) && p.wavesForLives(w) <= 2*p.groups(w) && p.Progress.Stalled == 0
+	return p.sealsWaves(w) && 2*p.lives(w) <= p.groups(w) && p.Progress.Stalled == 0
 }
 
-// wavesForLives returns how many waves some work needs, since what a worker has not sealed when its life ends is lost.
-func (p *step) wavesForLives(w work) float64 {
-	const wavesInALife = 4
-	return math.Round(wavesInALife * p.Pace.Slowdown * p.workSeconds(w) / p.aim(w.phase))
-}
+// lives returns how many it takes to do some work.
+func (p *step) lives(w work) float64 { return p.Pace.Slowdown * p.workSeconds(w) / p.aim(w.phase) }
 
 // groups returns how many row groups of the probe table some work has.
 func (p *step) groups(w work) float64 {
