@@ -90,7 +90,9 @@ type RankState struct {
 	// Left is the rest of the worker's life.
 	Left time.Duration
 	// Rate is the bytes a second that its link has lately carried while it had something to move to or from S3, or zero if that is not known.
+	// Busy says that it has something now.
 	Rate int64
+	Busy bool
 }
 
 // An Order says all that a rank's present worker is to do, since it takes the place of an earlier one that may not have arrived.
@@ -118,7 +120,7 @@ func (p Program) dealer() func(coordinator.Config, *joblog.Plan) machine.Dealer 
 				return nil, err
 			}
 			for r, s := range ranks {
-				states[r] = RankState{Worker: uint64(s.Worker), Missing: s.Missing, Finished: s.Finished, Left: s.Left, Rate: s.Rate}
+				states[r] = RankState{Worker: uint64(s.Worker), Missing: s.Missing, Finished: s.Finished, Left: s.Left, Rate: s.Rate, Busy: s.Busy}
 			}
 			for _, o := range dealer.Deal(now, states) {
 				orders = append(orders, machine.Order{Rank: wire.Rank(o.Rank), Data: slices.Clone(o.Data)})

@@ -82,6 +82,7 @@ type Contact struct {
 	// Silent says that a call has waited for seconds in which none was answered or moved a byte. It may not have failed yet.
 	Silent bool `json:"silent,omitempty"`
 	// Rate is the bytes a second that the link has carried one way in the last seconds, while it had bodies to move, or zero if it has had too few.
-	// It is at most the Limits' LinkRate, and that of one connection.
+	// It is at most the Limits' LinkRate, and that of one connection. Busy says that it is still being measured.
 	Rate int64 `json:"rate,omitempty"`
+	Busy bool  `json:"busy,omitempty"`
 }

@@ -28,8 +28,9 @@ type RankState struct {
 	Missing, Finished bool
 	// Left is the rest of the worker's life.
 	Left time.Duration
-	// Rate is as in its last store.Contact.
+	// Rate and Busy are as in its last store.Contact.
 	Rate int64
+	Busy bool
 }
 
 // An Order is for a rank's present worker.
@@ -94,7 +95,8 @@ func (m *Machine) deal() {
 		s := &m.ranks[r]
 		ranks[r] = RankState{Missing: s.isMissing(), Finished: m.attempt.checkpoints[r] != nil}
 		if s.active() {
-			ranks[r].Worker, ranks[r].Left, ranks[r].Rate = s.incarnation, max(s.deadline-m.now, 1), s.heartbeat.Store.Rate
+			ranks[r].Worker, ranks[r].Left = s.incarnation, max(s.deadline-m.now, 1)
+			ranks[r].Rate, ranks[r].Busy = s.heartbeat.Store.Rate, s.heartbeat.Store.Busy
 		}
 	}
 	orders, err := book.dealer(m.now-m.opened, book.seals[book.dealt:], ranks)

@@ -10,7 +10,7 @@ import (
 
 // The Dealer's times. None of them matters to the result.
 const (
-	// RoundTime is how long a Scanning goes on before it is saved, and so the most that a killed submitter loses.
+	// RoundTime is how long a Scanning goes on before it is saved, unless it is nearly done. A killed submitter loses twice that at most.
 	RoundTime = time.Minute
 	// The estimates go through all morsels, so they are worked out only every dealEvery, and dealPerRank more for each rank.
 	dealEvery, dealPerRank = 50 * time.Millisecond, 100 * time.Microsecond
@@ -32,6 +32,7 @@ type Presence struct {
 	Missing, Finished bool
 	Left              time.Duration
 	Rate              int64
+	Busy              bool
 }
 
 // Terms are what a Dealer needs beside the round.
@@ -91,8 +92,9 @@ type worker struct {
 	successor bool
 	// rested says that its own work has ended, and overtaken that others have done some of it.
 	rested, overtaken bool
-	// rate is the last Rate that it had.
-	rate float64
+	// rate is the last Rate that it had. Its link has been busy and slow for slowFor, since it last was any better.
+	rate    float64
+	slowFor time.Duration
 	// stale says that its last order is out of date.
 	stale bool
 	queue
@@ -109,6 +111,9 @@ func NewDealer(p *Progress, t Terms) *Dealer {
 	d := &Dealer{Terms: t, progress: p, served: p.served(&p.Set), ending: never, rested: never}
 	for rank := range p.Ranks {
 		d.workers = append(d.workers, &worker{rank: rank})
+		if t.Slow.Has(rank) {
+			d.workers[rank].slowFor = d.steadyFor()
+		}
 	}
 	d.rows = newRowDealer(d)
 	d.buckets = newBucketDealer(d)
@@ -208,7 +213,7 @@ func (d *Dealer) advance() {
 	due := d.now >= d.dealAt
 	if due {
 		d.dealAt = d.now + dealEvery + dealPerRank*time.Duration(len(d.workers))
-		d.links.review(d.now, d.workers)
+		d.reviewLinks()
 		d.regroups = d.regroups || (d.ending == never || d.rows.at < 0) && !d.refused && d.shouldRegroup()
 	}
 	if d.ending == never && (d.refused || d.regroups || d.rows.areOver() || d.isTimeUp()) {
@@ -260,7 +265,9 @@ func (d *Dealer) isTimeUp() bool {
 	if d.rows.counted == 0 {
 		return d.HasSurplus && d.leastLife() < d.Life/5
 	}
-	return d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/5)
+	// Ending a round idles the links for a seal or two, which a short rest is not worth.
+	rest := time.Duration(float64(d.now) * float64(d.rows.rows-d.rows.counted) / float64(d.rows.counted))
+	return d.now >= 2*RoundTime || d.now >= RoundTime && rest > RoundTime/2+d.rows.sealTime() || d.leastLife() < min(d.rows.sealTime(), d.Life/5)
 }
 
 // isOver reports whether the round has nothing left that is worth waiting for.

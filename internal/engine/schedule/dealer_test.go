@@ -87,28 +87,28 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 		ends, spares  bool
 		shuffle, blip bool
 	}{
-		"most from the start":    {slow: 4, times: 10, ends: true, spares: true},
-		"most in a shuffle":      {slow: 4, times: 10, shuffle: true, ends: true, spares: true},
-		"most half way":          {at: 5 * time.Second, slow: 4, times: 10, ends: true, spares: true},
-		"one":                    {slow: 1, times: 10},
-		"all alike":              {slow: 6, times: 10},
-		"most by a half":         {slow: 4, times: 2},
-		"most for one heartbeat": {slow: 4, times: 10, blip: true},
-		"after empty rounds":     {slow: 4, times: 10, stalled: patientStalls, spares: true},
+		"most from the start": {slow: 4, times: 10, ends: true, spares: true},
+		"most in a shuffle":   {slow: 4, times: 10, shuffle: true, ends: true, spares: true},
+		"most half way":       {at: 5 * time.Second, slow: 4, times: 10, ends: true, spares: true},
+		"one":                 {slow: 1, times: 10},
+		"all alike":           {slow: 6, times: 10},
+		"most by a half":      {slow: 4, times: 2},
+		"most for a second":   {slow: 4, times: 10, blip: true},
+		"after empty rounds":  {slow: 4, times: 10, stalled: patientStalls, spares: true},
 	} {
 		w := evenWorld(t, c.shuffle)
 		w.gauged, w.p.Stalled = true, c.stalled
 		w.script = func(r *run) {
 			for rank := range c.slow {
 				once(c.at, func(r *run) { r.slow(rank, c.times) })(r)
-				if c.blip && r.now == c.at+steadyFor-2*tick {
+				if c.blip && r.now == c.at+time.Second {
 					r.workers[rank].rate = r.workers[5].rate
 				}
 			}
 		}
 		r := w.newRun(w.plan()).finish()
 		r.take()
-		if ended := r.now < c.at+2*longWait && !w.finished(); ended != c.ends || slices.Equal(w.spared, plan.Below(c.slow)) != c.spares {
+		if ended := r.now < c.at+3*longWait && !w.finished(); ended != c.ends || slices.Equal(w.spared, plan.Below(c.slow)) != c.spares {
 			t.Errorf("%s: the round took %v, and has spared %v", name, r.now, w.spared)
 		}
 		if c.at > 0 && (w.p.Tables[skew.Probe].Done() < 24 || w.p.Shape.FlagsLost) {
@@ -201,6 +201,14 @@ func TestARoundEndsByTheClockAndLosesNoSealedRow(t *testing.T) {
 			t.Errorf("with lives of %v, %d rows took %v, and the flags were lost: %v", life, done, r.now, w.p.Shape.FlagsLost)
 		}
 		w.finish(10)
+	}
+}
+
+func TestTheClockLetsARoundThatIsNearlyDoneFinish(t *testing.T) {
+	w := evenWorld(t, false)
+	w.tables[skew.Build], w.ranks, w.morsels, w.cost = nil, 2, 30, 2500*time.Millisecond
+	if w.finish(1); w.took < RoundTime+10*time.Second {
+		t.Errorf("it took only %v", w.took)
 	}
 }
 

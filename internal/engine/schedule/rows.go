@@ -293,7 +293,7 @@ func (r *rowDealer) foresee(w *worker, typical, itsRate float64) (seals int) {
 	if w.pace, w.free = typical, 0; w.sealed > 0 {
 		w.pace = w.busy / w.sealed
 	}
-	if r.links.isSlow(w) {
+	if r.isSlow(w) {
 		w.pace = max(w.pace, typical*itsRate/w.rate)
 	}
 	if len(w.tasks) == 0 {
@@ -367,7 +367,7 @@ func (r *rowDealer) estimate() (o outlook) {
 		depth = 3
 	}
 	for rank, w := range r.workers {
-		if w.room = depth - seals[rank]; w.isLive() && w.room > 0 && (o.pace > 0 || !r.links.isSlow(w)) {
+		if w.room = depth - seals[rank]; w.isLive() && w.room > 0 && (o.pace > 0 || !r.isSlow(w)) {
 			o.takers = append(o.takers, w)
 		}
 	}

@@ -70,14 +70,18 @@ func (g *gauge) note(way int, began, now time.Time, carried int64) {
 	}
 }
 
+func (g *gauge) idle(now time.Time) time.Duration {
+	return min(now.Sub(g.ways[coming].at), now.Sub(g.ways[going].at))
+}
+
 func (g *gauge) forgetIfIdle(now time.Time) {
-	if min(now.Sub(g.ways[0].at), now.Sub(g.ways[1].at)) > gaugeMemory {
+	if g.idle(now) > gaugeMemory {
 		g.ways, g.rates = [2]sample{}, nil
 	}
 }
 
-// read returns a contract.Contact's Rate, for a link that should have some rate.
-func (g *gauge) read(now time.Time, should float64) int64 {
+// read returns a contract.Contact's Rate and Busy, for a link that should have some rate.
+func (g *gauge) read(now time.Time, should float64) (rate int64, busy bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.forgetIfIdle(now)
@@ -89,7 +93,7 @@ func (g *gauge) read(now time.Time, should float64) int64 {
 		}
 	}
 	if len(g.rates) < samples && best < most/2 {
-		return 0
+		return 0, false
 	}
-	return int64(min(best, most))
+	return int64(min(best, most)), g.idle(now) < 2*sampleTime
 }

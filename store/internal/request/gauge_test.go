@@ -65,7 +65,10 @@ func TestTheGaugeShowsWhatALinkCarriesWhileItIsWanted(t *testing.T) {
 	} {
 		l := newGaugedLink()
 		c.do(l)
-		if got := float64(l.read(l.now, link)); math.Abs(got-c.want) > c.want/20 {
+		if _, busy := l.read(l.now.Add(time.Second), link); busy {
+			t.Errorf("%s: it is still busy a second later", name)
+		}
+		if got, _ := l.read(l.now, link); math.Abs(float64(got)-c.want) > c.want/20 {
 			t.Errorf("%s: it shows %v, and not %v", name, got, c.want)
 		}
 	}

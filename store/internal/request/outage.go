@@ -77,7 +77,7 @@ type serverError struct{ error }
 // Contact implements store.Client.Contact, which documents it.
 func (c *Client) Contact() contract.Contact {
 	now, oldest := contract.Contact{Answers: c.contact.answers.Load(), Silent: c.contact.silent.Load() > 0}, time.Now().Add(-NoticeAfter)
-	now.Rate = c.gauge.read(time.Now(), c.Budget.Load().rate)
+	now.Rate, now.Busy = c.gauge.read(time.Now(), c.Budget.Load().rate)
 	for _, value := range c.contact.failing.Range {
 		if f := value.(failure); f.since.Before(oldest) {
 			oldest, now.Failure, now.Unreached = f.since, f.err.Error(), !errors.As(f.err, new(serverError))
