@@ -53,6 +53,8 @@ func (d *Dealer) reviewLinks() {
 			w.slowFor = 0
 		} else if w.Busy {
 			w.slowFor += passed
+		} else if !d.regroups && !d.Slow.Has(w.rank) { // A link that is mostly idle holds nothing up.
+			w.slowFor = max(w.slowFor-passed, 0)
 		}
 		if d.isSlow(w) {
 			slow = append(slow, w)
@@ -84,7 +86,11 @@ func (d *Dealer) shouldRegroup() bool {
 		return false
 	}
 	l, again := &d.links, d.Takes.Seconds()
-	left := max(again-(d.now-l.slowFor).Seconds(), again/4)
+	before := (d.now - l.slowFor).Seconds()
+	if d.rows.counted == 0 && before > again+regrouping.Seconds() { // It was overdue anyway, so the sound links are not what sets its pace.
+		return false
+	}
+	left := max(again-before, again/4)
 	if d.rows.counted > 0 {
 		again *= 1 - float64(d.rows.counted)/float64(d.rows.rows)
 		left = again
