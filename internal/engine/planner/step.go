@@ -75,7 +75,9 @@ type step struct {
 	Spreads    int
 	LargeWaves bool
 	// NeedsAll says that the ranks have had no room for each other's buckets.
-	NeedsAll     bool
+	NeedsAll bool
+	// FewBuckets is as in a schedule.Attendance.
+	FewBuckets   int
 	HasEmptyFile bool
 
 	job    *setting
@@ -220,6 +222,9 @@ func (p *step) begin(expected *cardinality.Estimate) {
 	if p.choose(); p.writesOutput() && p.job.Output.Written == 0 {
 		p.job.Output.Unique, p.job.Output.Repeated = p.plainStrings(e)
 	}
+	if p.FewBuckets = p.fewBuckets(); p.FewBuckets > 0 {
+		p.attend()
+	}
 }
 
 // restart forgets all that the step has done.
@@ -258,7 +263,6 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	task.Query = p.query()
 	for i, w := range task.Work {
 		if set := task.Query.Sets[w.Set]; w.Action == plan.Filling {
-			task.Work[i].Expected = set.Rows * float64(w.Rows) / float64(p.Sides[set.Side].Rows)
 			task.Work[i].Remaking = p.remaking(set.Side, &w)
 		}
 	}
@@ -287,7 +291,8 @@ func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Sh
 		task.Undecided = []plan.Ranges{flow.Own: p.Progress.Set.Undecided}
 		p.planFilter(w, &task.Sizes)
 	}
-	task.LateStart = p.lateStart(w)
+	written, _ := p.written(w)
+	task.LateStart, task.WritesMuch = p.lateStart(w), written > 2*largestWave
 	p.fitOpenPasses(task.Sizes)
 	task.Work, shares = p.Progress.Plan(schedule.Wish{
 		Stages: p.stages(), Reads: [2]bool{p.Phase.reads(skew.Build), p.Phase.reads(skew.Probe)}, Parts: rounds,

@@ -82,6 +82,7 @@ type job struct {
 	workers []*worker
 	deaf    bool // it drops all pointers
 	inline  int  // bytes
+	attempt wire.Attempt
 }
 
 type worker struct {
@@ -115,6 +116,7 @@ func (j *job) start(self wire.Peer) {
 		Job: 7, Self: self, Ranks: len(j.workers), Memory: 1 << 20,
 		Key:     func(n int64) string { return fmt.Sprint(self, n) },
 		Tell:    func(pointers []route.Pointer) { j.passOn(self, pointers) },
+		Attempt: func() (a wire.Attempt) { j.locked(func() { a = j.attempt }); return a },
 		Deliver: func(f wire.Frame) { j.locked(func() { w.frames = append(w.frames, f) }) },
 		Lost:    func(r wire.Rank) { j.locked(func() { w.lost = append(w.lost, r) }) },
 	})
@@ -367,6 +369,23 @@ func TestOnlyRanksThatAnswerMakeTheRouteSlowAndAFewHardly(t *testing.T) {
 		time.Sleep(RoundTrip(ranks))
 		if latency(0) != 0 || latency(1) == 0 || latency(1) > RoundTrip(ranks)*2/3 || latency(ranks-1) != RoundTrip(ranks) {
 			t.Errorf("no rank makes it %v, one %v, and all %v", latency(0), latency(1), latency(ranks-1))
+		}
+	})
+}
+
+func TestFramesOfAnAttemptThatIsOverAreNotCarried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j, now := newJob(t, 64), wire.Attempt{Round: 1, Number: 1}
+		j.locked(func() { j.attempt = now })
+		var left atomic.Int64
+		for _, attempt := range []wire.Attempt{{Round: 1}, now, now.Next()} {
+			f := wire.DataFrame{Batch: payload(0, 63, 0, 100)}.Frame().Addressed(7, j.workers[0].Peer, j.workers[63].Peer)
+			f.Attempt = attempt
+			j.workers[0].Send(f, func() { left.Add(1) })
+		}
+		j.settle()
+		if got := j.workers[63].frames; len(got) != 2 || got[0].Attempt != now || left.Load() != 3 {
+			t.Errorf("%d frames have come, and %d are let go", len(got), left.Load())
 		}
 	})
 }
