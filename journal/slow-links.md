@@ -1,66 +1,58 @@
-# Ask a slow link for no more than it can queue
+# Many slow links, and rounds that fill a life
 
-The limit on downloads has since given way to [a bound on bytes in flight](bytes-in-flight.md), and the rows fetched ahead to [waves](waves.md).
+**Problem.** With twelve of 16 links at a tenth of the others' rate, a join took 2.27 times as long as on even links of the same sum, and twice as long as the four fast workers alone.
+We had three guesses: links are judged too late, slow workers own as many keys as fast ones, and workers read further ahead than they can upload.
 
-Other work kept the machine's load between 50 and 230, so the times are noisy. Each figure is one run, and every answer was verified.
+## What the trace showed
 
-## The problem
+Every seal, order and wave of one run of 34 s, in seconds from the round's opening:
 
-Two jobs on slow links took far longer than their bytes explain: that of [short lives](short-lives.md), and `bench/run deaths`
-even without deaths. We expected to find too many bytes. But the stages of a round showed tails: at half the size of `deaths`, the
-median rank had its keys after 0.5 s and the last after 2.2 s, and the median matched its rows by 5.2 s and the last by 9.6 s.
+| Until | What held it up |
+|--:|---|
+| 8 | The build, which needs a piece from every slow maker |
+| 22 | Answers. Each wave waits for its slowest owner, whose link also served eleven slow askers. A fast worker's wave took 2.5 s |
+| 32 | Nothing: the slow ranks had stopped asking, and the four fast ones wrote a morsel a second, as they would alone |
 
-A rank fetched up to eight columns of three splits at once. A link of 25 Mbit/s queues 312 kB, which is five of the largest
-packets. Our reading is that the connections overran the queue, and that those which lost several packets in a row, the mesh's among
-them, sat in TCP's back-off. We took no packet trace; the evidence is that the tails go when the connections are few.
+So the cause is the second guess. Askers pass an owner over only once most of its siblings have answered, and here most were the slow ones. Dealing rows sooner would have changed little.
 
-## Few downloads at once
+## Measuring a link
 
-[This has since been removed](large-requests.md#slow-links).
+Seals cannot show a slow link, since everybody's come late. The store's client now [gauges](../store/internal/request/gauge.go) what the link carries while a body is under way, and heartbeats bring that to the dealer after about 1.2 s.
 
-`store.FitLink` allows as many ranged reads as 100 ms of the link has room for at 128 KiB each, and at least two. It also holds each
-connection to that window. From 335 Mbit/s on, or if the link's rate is not known, it does nothing.
+- Waits for a connection or a first byte do not count, and the best of three quarter seconds does. So a stall does not look like a slow link.
+- Peers' bytes count, each way for itself. We first added the bytes that arrive to both ways. A fast worker that was answering then showed 6 Mbit/s of its 40, and a slow one 8 of its 4.
+- The rate is capped at the link's nominal one and at one connection's, so that neither the burst nor the number of connections matters.
 
-`deaths` at half size (100 workers, 30M rows), clean:
+## Two designs
 
-| Reads at once | Window | Job, s | Probe rounds, s | Repeated requests |
-|---|---|--:|---|--:|
-| 32, as before | The kernel's | 40.4 | 9.3, 9.0, 11.5 | 975 |
-| 32 | 128 KiB | 37.2 | 11.1, 6.6, 9.0 | |
-| 2 | The kernel's | 30.3 | 7.0, 6.5, 6.6 | 655 |
-| 3 | 128 KiB | 29.1 | 5.7, 6.7, 6.0 | |
-| **2** | **128 KiB** | 28.8 | 6.2, 6.7, 6.2 | 566 |
-| 2 | 128 KiB, for uploads too | 29.0 | 5.5, 8.0, 5.2 | 483 |
+Seconds on four busy cores, where even links take 15.2. All answers equalled DuckDB's.
 
-So the number matters most. A smaller window for the exchange did not help: with 96 KiB for 400 kB, the job of short lives took
-17.9 s for 15.2 when nobody was retired.
+| | Twelve slow from the start | From 2 s on | Eight slow |
+|---|--:|--:|--:|
+| Before | 34.1 | | |
+| Within the round: the dealer names the slow ranks, and askers turn to them last (5cd3de0e) | Over 50 | Over 50 | |
+| **The dealer ends the round, and the next has the slow ranks away** | 20.4 | 23.8 | 23.2 |
 
-## A replacement's way back into a lookup
+The first needs 180 second copies on four workers, each fetched from all makers, and every change of the list makes more: it read 357 MB for 111. It had the poorer gauge, and its runs met a stall of the test's store, so it might be made to work.
+But the second needs nothing new in a worker. Ranks that are away already own no buckets and have no share, and may still be dealt rows. Ending the round costs about half a second, and drops whatever was queued on the slow links.
 
-No rank answers before it has everybody's requests. A replacement loaded its partition first, so everybody waited for that too.
-Now it reads its keys, sends its requests, and loads the partition meanwhile. And a rank that waits for a dead owner has an idle link, so it
-fetches two seconds' worth of its rows. `deaths` at full size, with a kill every second:
+This is not the resting of late ranks that [we deleted](work-by-the-piece.md). No worker judges itself, sealed work counts, and a rank is away only while its link still measures slow. A measure is forgotten after 30 s without a transfer.
 
-| | Job, s | Probe rounds, s |
-|---|--:|---|
-| Before all of this, on a quiet machine | 96.1 | 19.6, 28.5, 28.6 |
-| Few downloads; partition and keys side by side; 2 MiB of rows fetched ahead | 80.7 | 18.1, 22.1, 22.3 |
-| **Keys before the partition; two seconds of rows fetched ahead** | 65.8 | 15.1, 14.3, 15.3 |
+**Which ranks.** The dealer sorts the links, and keeps the number of the fastest that would be soonest. We first spared only those under half of the mean. Three slow links had not been gauged yet and stayed, each with a seventh of the keys: 57 s. A slow link takes longer to gauge than a fast one, so one without a rate is spared too.
 
-The load fell from 130 to 50 between the last two rows, so some of that gain may be the machine's. The clean run after the last
-took 35.5 s, where it had taken 44.1.
+**When.** Over a fifth of the links must have been busy and under a quarter of the best, for a fifth of the round's planned time. The first rule asked only for 0.4 s under half of the mean.
+Behind a store whose connections shared 40 MB/s unevenly, that ended nine rounds in a row, and read 1,328 MB for 740. So a round that was planned without some ranks is never ended for this, nor one that was overdue before the links were slow.
+That store can still cause one needless end, which cost 5 s of 45. Links of one to four times the slowest stay as they are, at 1.6 times the even run.
 
-Those were runs of the same job by hand. `bench/run deaths` itself then gave 55.1 s clean and 92.8 s killed at a load of about 200. In another turn
-it gave 35.0 s on a nearly quiet machine, and 110.4 s once the load was back above 130. The three ratios are 1.85, 1.68 and 3.15, and
-no pair had equal conditions. So the aim of 2.1 times has yet to be shown on a quiet machine.
+## Rounds that fill a life
 
-## What is left
+Rounds of lookups were planned for three quarters of a life, by the pace of the last. With lives of 16 s they took 9: 5.5 s of download, and then 3.5 of upload with the downlink idle. Small rounds are slow for each row, so the pace never let them grow.
+An earlier try to leave them to the clock [failed](work-by-the-piece.md#what-failed), because workers read ahead and sealed nothing. Now:
 
-- **Waits come in chains.** A survivor waits for a replacement's answers, and that one for the requests of whoever died next. Answering each rank as
-  its requests come would remove a link of the chain. It needs requests and answers in one all-to-all, whose sends would wait for
-  its receives, and the exchange through the store cannot do that in two levels. We did not build it.
-- **A round's output goes up only after its input is read.** It is 5.8 MB, which is less than one part. That is 1.9 s of a round of 5.3.
-- **A worker reads 25 MB for a share of 16.** By the files' layout about 4 MB are keys, read for the survey and for the lookup, and most of the
-  rest is the pages around each cut. Columns' pages end at different rows, so no cut avoids that.
-- **Six kills in 74 were found only by the timeout.** The killed worker's connection probably ends with a reset, which the coordinator does not
-  take for a death. Their early launches often went to waste, as the next death's replacement got the warm process.
+- A round that seals its waves gets three times what the pace allows, if a life holds two row groups and the last round counted something. It is wound up a seal's time before the lives end, even if nothing is sealed yet, since the end of a file needs no part of 5 MiB.
+- A worker fetches ahead only three waves, or 2 s of its link, and begins no morsel while so many seals wait.
+- A link that needs over 2 s for the least part sends one at a time. Two side by side were both sealed at the end.
+
+8M rows on four workers at 16 Mbit/s take 71 to 79 s. With lives of 16 s they took 130 s before these three, and 102 after. They were not timed apart.
+
+`pace.go` stays. Builds, shuffles and row groups that fill a life count whole, so those rounds must still be planned to fit.

@@ -1,6 +1,9 @@
 package faults
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // mostLinksSlow has six of eight links at a fortieth from their start. The job has one round, unless that is ended to go on without them.
 func mostLinksSlow(how, plan string) scenario {
@@ -12,8 +15,8 @@ func mostLinksSlow(how, plan string) scenario {
 		result := s.succeed(s.start())
 		s.requireUnmatchedRows(result)
 		verdict, err := s.Judge()
-		if s.check(err); len(verdict.Labels) < 2 {
-			s.Errorf("the rounds were %q", verdict.Labels)
+		if s.check(err); !slices.ContainsFunc(verdict.Away, func(rank int) bool { return rank%4 > 0 }) {
+			s.Errorf("the rounds were %q, and the ranks %v were away", verdict.Labels, verdict.Away)
 		}
 	}
 	return sc

@@ -50,8 +50,10 @@ func worksAround(fault string) scenario {
 
 func goOnWithoutTheSlowHalf(s *harness) {
 	result := s.succeed(s.start())
+	verdict, err := s.Judge()
+	s.check(err)
 	for _, rank := range []int{1, 2, 5, 6} {
-		if !s.hasLeft(0, rank) {
+		if !s.hasLeft(0, rank) && !slices.Contains(verdict.Away, rank) {
 			s.Errorf("every round waited for rank %d: %+v", rank, result.Notes.SecondCopies)
 		}
 	}

@@ -49,6 +49,7 @@ type task struct {
 	// Each step of a job has an Epoch of its own, and so has each try at one.
 	Epoch    int
 	Position int64
+	Away     units
 	Work     []struct {
 		Action  string
 		Buckets units
@@ -357,6 +358,11 @@ func (j *judge) checkRound(round int, t *task, c *coverage) (probes bool) {
 		}
 		for _, f := range saved.unsealed().Files {
 			j.require(Coverage, f.Rows == 0 && len(t.Work) == 1 && t.Work[0].Action == "finish", "no seal accounts for %s", f.Key)
+		}
+	}
+	for _, away := range t.Away {
+		for rank := away.From; rank < away.To; rank++ {
+			j.Away = append(j.Away, int(rank))
 		}
 	}
 	for rank, r := range results {

@@ -89,6 +89,8 @@ type Verdict struct {
 	Saved  int
 	// Left has the ranks that left their rows in those.
 	Left []Leaving
+	// Away has the ranks that were given no work in one of those.
+	Away []int
 	// Outlived has a line for each seal with files that counts although its worker was gone when the round was saved.
 	Outlived []Leaving
 	// Prefixes counts the output's files that are only the beginning of what their worker may have written.

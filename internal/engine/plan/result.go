@@ -101,9 +101,10 @@ type Reason string
 
 // The reasons.
 const (
-	Replaced Reason = "replaced" // its worker came in the middle of the round
-	Late     Reason = "late"     // others were sooner
-	NoRoom   Reason = "no room"  // its keys or their answers do not fit in memory
+	Replaced Reason = "replaced"  // its worker came in the middle of the round
+	Late     Reason = "late"      // others were sooner
+	SlowLink Reason = "slow link" // the next round does without it
+	NoRoom   Reason = "no room"   // its keys or their answers do not fit in memory
 	// Unanswered is for a rank whose requests a server has refused, or had no room for.
 	Unanswered Reason = "unanswered"
 	// Closed is what the coordinator says of a rank that has sent no report.

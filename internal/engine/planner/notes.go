@@ -229,6 +229,8 @@ func (s *secondCopies) addMoved(round int, moved []schedule.Moved, results []pla
 		why := cmp.Or(results[rank].Left, plan.Late)
 		if reports[rank] == nil {
 			why = plan.Closed
+		} else if why == plan.Late && results[rank].Slow {
+			why = plan.SlowLink
 		}
 		if m != (schedule.Moved{}) {
 			lines = append(lines, copyLine{CopyCause: CopyCause{round, rank, "share", string(why)}, CopyCount: CopyCount{Rows: m.Rows, Buckets: m.Buckets}})

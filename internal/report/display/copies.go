@@ -120,6 +120,7 @@ func (c Copy) Reason() string {
 		"closed":     "had no worker",
 		"replaced":   "its worker came too late",
 		"declined":   "short of memory",
+		"slow link":  "on a slow link",
 		"no room":    "short of memory",
 		"unanswered": "got no answers",
 	}[c.Why], c.Why)
