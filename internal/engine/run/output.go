@@ -109,8 +109,10 @@ func (o *output) awaitLink(ctx context.Context) {
 	rate := o.rankRound.round.LinkRate()
 	for rate > 0 && len(o.sealing) >= max(int(seconds*rate/leastPart), 2) {
 		select {
-		case <-o.sealing[0]:
-			o.sealing = o.sealing[1:]
+		case err := <-o.sealing[0]:
+			if o.sealing = o.sealing[1:]; err != nil { // The last seal has it too.
+				return
+			}
 		case <-ctx.Done():
 			return
 		}
