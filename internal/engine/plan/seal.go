@@ -85,6 +85,10 @@ type Orders struct {
 	WindUp, Settle bool `json:",omitempty"`
 	// Stop ends its step at once.
 	Stop bool `json:",omitempty"`
+	// Slow comes with Stop, and says that the next round should do without the rank, for its link. The worker puts it in its Result.
+	Slow bool `json:",omitempty"`
+	// Hasty says that workers keep dying, so that each morsel is worth a seal, even if that ends a file.
+	Hasty bool `json:",omitempty"`
 	// Successor says that its rank has had another worker in this round.
 	Successor bool `json:",omitempty"`
 }
