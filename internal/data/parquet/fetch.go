@@ -36,6 +36,8 @@ const (
 	columnsAtOnce  = 8
 	windowsAtOnce  = 4 // of one column: one in hand, one on its way, and the first of the next row groups
 	largestIndexes = 16 << 20
+	// These are for ReadOptions.Near.
+	nearWindow, nearColumnWindow = 2 << 20, 512 << 10
 )
 
 // leastWindow returns smallestFetch, unless there are too many columns for that: their windows may take an eighth of the room for pages.

@@ -34,6 +34,8 @@ type ReadOptions struct {
 	// It helps a shuffle of very many columns to fit a small worker; that gain was not measured by itself. It is off because
 	// reading may be slower. The planner turns it on for such a shuffle. See journal/bugs/wide-table-kills-small-workers.md.
 	Crowded bool
+	// Near says that a request costs no wait, as for a local file. Windows are then small, which spares fresh memory.
+	Near bool
 	// Waste is how many bytes that are not wanted may be fetched to save requests. Default: 512 KiB.
 	Waste int
 	// Encoded lets a batch have dictionary vectors, where the file has dictionary pages or a View a constant.
@@ -98,6 +100,9 @@ func (f *File) read(ctx context.Context, from, to int64, leaves []int, o ReadOpt
 	}
 	r := &Reader{options: o.withDefaults(), row: from}
 	r.fetcher = &fetcher{file: f, to: to, window: int64(cmp.Or(o.Window, 16<<20)), waste: int64(cmp.Or(o.Waste, cheapFetch)), leaves: leaves, exact: o.exact}
+	if o.Near {
+		r.fetcher.window = min(r.fetcher.window, max(nearWindow, nearColumnWindow*int64(len(leaves))))
+	}
 	r.fetcher.least = leastWindow(len(leaves), o.room(len(leaves)))
 	r.fetcher.ctx, r.fetcher.cancel = context.WithCancel(ctx)
 	if from < 0 || from > to || to > f.Rows {

@@ -58,6 +58,7 @@ func Start(ctx context.Context, inputs []*Input, o Options) *Scan {
 	o.Lends = true // Segment.Read gives a batch only for the time of a call.
 	if !slices.ContainsFunc(inputs, func(in *Input) bool { return in.Bytes == 0 && strings.HasPrefix(in.URL, "s3://") }) {
 		o.Ahead = 1 // There is no wait to hide, and each segment that is begun touches fresh memory.
+		o.Near = true
 	}
 	if slices.ContainsFunc(inputs, func(in *Input) bool { return in.LargeFooter }) {
 		o.Ahead = 1 // A segment holds its file's footer.
