@@ -53,13 +53,34 @@ type Frame struct {
 	scratch
 }
 
-var frames = sync.Pool{New: func() any { return &Frame{place: 1} }}
+// spares are as many as have been in use at once. A sync.Pool would hold one for each core, and lose them with their megabytes of scratch.
+var spares struct {
+	sync.Mutex
+	frames []*Frame
+}
+
+func (f *Frame) release() {
+	spares.Lock()
+	defer spares.Unlock()
+	spares.frames = append(spares.frames, f)
+}
+
+func spareFrame() (f *Frame) {
+	spares.Lock()
+	defer spares.Unlock()
+	last := len(spares.frames) - 1
+	if last < 0 {
+		return &Frame{place: 1}
+	}
+	f, spares.frames = spares.frames[last], spares.frames[:last]
+	return f
+}
 
 func takeFrame(size int) *Frame {
 	if size > LargestPage {
 		panic("zpage: the page is too large")
 	}
-	f := frames.Get().(*Frame)
+	f := spareFrame()
 	if f.place > 1<<31 {
 		f.matcher, f.place = matcher{}, 1
 	}
@@ -86,7 +107,7 @@ func (f *Frame) End() []byte {
 	}
 	out := append(f.out, 1, 0, 0) // an empty last block
 	f.out, f.column = nil, nil
-	frames.Put(f)
+	f.release()
 	return out
 }
 

@@ -9,7 +9,7 @@ import (
 // AppendSnappy appends the elements of a Snappy block, without its size, for some levels and plain strings. Together those have at most LargestPage bytes.
 func AppendSnappy(dst, levels, plain []byte) []byte {
 	f := takeFrame(len(plain))
-	defer frames.Put(f)
+	defer f.release()
 	dst = appendLiteral(dst, levels)
 	f.strings(plain, func(items []item, literals []byte) {
 		var size uint32
