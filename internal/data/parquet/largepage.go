@@ -90,9 +90,9 @@ func (v *streamedValues) read(dst *columnar.Column, n int) error {
 	return v.explain(err)
 }
 
-// skip passes over n values of one width.
-func (v *streamedValues) skip(n int) error {
-	size := n * v.column.leaf.Width
+// skip is only for values of one width.
+func (v *streamedValues) skip(n, width int) error {
+	size := n * width
 	v.expanded.N -= int64(size)
 	return v.explain(v.stream.Skip(size))
 }

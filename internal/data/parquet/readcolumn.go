@@ -79,17 +79,15 @@ func (c *columnReader) skip(rows int64) error {
 		if err != nil {
 			return err
 		}
-		const room = 1 << 20
-		step, _ = fit(func(_, rows int) int { return c.sizeOf(rows, room) }, 0, step, room)
+		if c.skipper() == nil || c.leaf.MaxRep > 0 {
+			const room = 1 << 20
+			step, _ = fit(func(_, rows int) int { return c.sizeOf(rows, room) }, 0, step, room)
+		} else {
+			step = int(min(rows, int64(c.left)))
+		}
 		c.skipped.Reset(c.leaf)
 		c.row.taken = 0
-		if v, ok := c.values.(*streamedValues); ok && c.leaf.MaxRep == 0 && c.leaf.Width > 0 {
-			step = int(min(rows, int64(c.left)))
-			err = c.skipStreamed(v, step)
-		} else {
-			err = c.read(&c.skipped, step)
-		}
-		if err != nil {
+		if err := c.read(&c.skipped, step); err != nil {
 			return err
 		}
 		rows -= int64(step)
@@ -98,7 +96,16 @@ func (c *columnReader) skip(rows int64) error {
 	return nil
 }
 
-func (c *columnReader) skipStreamed(v *streamedValues, slots int) error {
+// skipper returns the open page's values, if they can be passed over without being copied.
+func (c *columnReader) skipper() skipper {
+	if _, isStreamed := c.values.(*streamedValues); isStreamed && (c.leaf.Width == 0 || c.leaf.MaxRep > 0) {
+		return nil
+	}
+	v, _ := c.values.(skipper)
+	return v
+}
+
+func (c *columnReader) skipSlots(v skipper, slots int) error {
 	values := 0
 	for ; slots > 0; slots -= repsAhead {
 		_, present, err := c.readLevels(min(slots, repsAhead))
@@ -107,7 +114,7 @@ func (c *columnReader) skipStreamed(v *streamedValues, slots int) error {
 		}
 		values += present
 	}
-	return v.skip(values)
+	return v.skip(values, c.leaf.Width)
 }
 
 // skipLists passes over pages of a repeated column by their repetition levels
@@ -299,6 +306,9 @@ func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
 }
 
 func (c *columnReader) decodeSlots(dst *columnar.Column, n int) error {
+	if dst == &c.skipped && c.skipper() != nil {
+		return c.skipSlots(c.skipper(), n)
+	}
 	nulls, present, err := c.readLevels(n)
 	if err != nil {
 		return err

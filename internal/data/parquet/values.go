@@ -21,6 +21,9 @@ type values interface {
 	read(dst *columnar.Column, n int) error
 }
 
+// A skipper passes over values of some width, or over strings if that is 0. It checks only that they are there.
+type skipper interface{ skip(n, width int) error }
+
 // newValues also returns the length of a variable value: the average where the
 // page's own size limits their sum, and else the greatest.
 func (c *columnReader) newValues(e format.Encoding, data []byte, slots int) (_ values, length int, err error) {
@@ -93,6 +96,11 @@ func (v *plainFixed) read(dst *columnar.Column, n int) error {
 	return shortPage(&v.in)
 }
 
+func (v *plainFixed) skip(n, width int) error {
+	v.in.Take(n * width)
+	return shortPage(&v.in)
+}
+
 type plainBooleans struct {
 	data []byte
 	next int // bit
@@ -115,6 +123,14 @@ func (v *plainStrings) read(dst *columnar.Column, n int) error {
 		dst.Data, v.data, ok = mem.AppendUnprefixed(dst.Data, mem.Extend(&dst.Offsets, n), v.data)
 	}
 	if !ok {
+		return errShortPage
+	}
+	return nil
+}
+
+func (v *plainStrings) skip(n, _ int) error {
+	whole, end := wholeStrings(v.data, n)
+	if v.data = v.data[end:]; whole < n {
 		return errShortPage
 	}
 	return nil
@@ -188,6 +204,8 @@ func (v *dictionaryValues) read(dst *columnar.Column, n int) error {
 	return nil
 }
 
+func (v *dictionaryValues) skip(n, _ int) error { return v.decoder.Skip(n) }
+
 // readIndexes appends the next values to dst as entries, with a slot for each of levels if there are nulls.
 func (v *dictionaryValues) readIndexes(dst *columnar.Column, levels []byte, present int) error {
 	if v.shared == nil {
@@ -249,6 +267,13 @@ func (v *splitValues) read(dst *columnar.Column, n int) error {
 	return nil
 }
 
+func (v *splitValues) skip(n, width int) error {
+	if v.next += n; v.next > len(v.data)/width {
+		return errShortPage
+	}
+	return nil
+}
+
 type deltaIntegers struct{ decoder delta.Decoder }
 
 func (v *deltaIntegers) read(dst *columnar.Column, n int) error {
@@ -305,23 +330,67 @@ func newDeltaStrings(data []byte, slots int) (values, int, error) {
 	return &deltaStrings{prefixes: prefixes, suffixes: suffixes, in: mem.Cursor{Rest: data}}, longestPrefix + len(data)/slots, err
 }
 
-func (v *deltaStrings) read(dst *columnar.Column, n int) error {
+// decode returns the lengths of the next n values' prefixes and suffixes, the bytes of those suffixes, and the size of the values.
+func (v *deltaStrings) decode(n, width int) (prefixes, suffixes []int32, data []byte, size int, _ error) {
 	lengths := mem.Resize(&v.scratch, 2*n)
-	prefixes, suffixes := lengths[:n], lengths[n:]
+	prefixes, suffixes = lengths[:n], lengths[n:]
 	if err := errors.Join(delta.Read(&v.prefixes, prefixes), delta.Read(&v.suffixes, suffixes)); err != nil {
-		return errShortPage
+		return nil, nil, nil, 0, errShortPage
 	}
+	last, own := len(v.last), 0
 	for i, prefix := range prefixes {
-		if prefix < 0 || int(prefix) > len(v.last) {
-			return errors.New("a value shares more than there is of the one before")
+		if prefix < 0 || int(prefix) > last {
+			return nil, nil, nil, 0, errors.New("a value shares more than there is of the one before")
 		}
-		v.last = append(v.last[:prefix], v.in.Take(int(suffixes[i]))...)
-		dst.Data = append(dst.Data, v.last...)
-		if width := dst.Leaf.Width; width == 0 {
-			dst.Offsets = append(dst.Offsets, len(dst.Data))
-		} else if len(v.last) != width {
-			return errors.New("a value does not have its column's width")
+		if last = int(prefix) + int(uint32(suffixes[i])); width > 0 && last != width {
+			return nil, nil, nil, 0, errors.New("a value does not have its column's width")
+		}
+		size, own = size+last, own+int(uint32(suffixes[i]))
+	}
+	data = v.in.Take(own)
+	return prefixes, suffixes, data, size, shortPage(&v.in)
+}
+
+func (v *deltaStrings) read(dst *columnar.Column, n int) error {
+	prefixes, suffixes, data, size, err := v.decode(n, dst.Leaf.Width)
+	if err != nil {
+		return err
+	}
+	at := len(dst.Data)
+	dst.Data = mem.Grow(dst.Data, size+mem.ShortValue)[:at+size]
+	to, last, data := dst.Data[:cap(dst.Data)], v.last, data[:cap(data)]
+	for i, prefix := range prefixes {
+		end := at + int(prefix) + int(suffixes[i])
+		mem.CopyValue(to[at:], last[:cap(last)], int(prefix))
+		mem.CopyValue(to[at+int(prefix):], data, int(suffixes[i]))
+		last, data, at = to[at:end], data[suffixes[i]:], end
+	}
+	if v.last = append(v.last[:0], last...); dst.Leaf.Width == 0 {
+		end, ends := len(dst.Data)-size, mem.Extend(&dst.Offsets, n)
+		for i, prefix := range prefixes {
+			end += int(prefix) + int(suffixes[i])
+			ends[i] = end
 		}
 	}
-	return shortPage(&v.in)
+	return nil
+}
+
+// skip spells out only the last value. Going backwards, each gives the bytes that all later ones have shared.
+func (v *deltaStrings) skip(n, width int) error {
+	for ; n > 0; n -= repsAhead {
+		prefixes, suffixes, data, _, err := v.decode(min(n, repsAhead), width)
+		if err != nil {
+			return err
+		}
+		i := len(prefixes) - 1
+		lacking := int(prefixes[i]) + int(suffixes[i])
+		for v.last = slices.Grow(v.last, max(lacking-len(v.last), 0))[:lacking]; i >= 0; i-- {
+			suffix := data[len(data)-int(suffixes[i]):]
+			if data = data[:len(data)-len(suffix)]; int(prefixes[i]) < lacking {
+				copy(v.last[prefixes[i]:lacking], suffix)
+				lacking = int(prefixes[i])
+			}
+		}
+	}
+	return nil
 }

@@ -107,17 +107,22 @@ func (d *Decoder) refill() error {
 	if d.width > 64 || n*d.width > len(d.data)*8 {
 		return errInvalid
 	}
-	var padded [groupSize*8 + bitpack.PaddingInt64]byte
-	d.data = d.data[copy(padded[:groupSize/8*d.width], d.data):]
-	if d.width == 0 {
+	packed, size := d.data, groupSize/8*d.width
+	if d.data = d.data[min(size, len(packed)):]; d.width == 0 {
 		clear(d.buffer[:])
+	} else if len(packed) >= size+bitpack.PaddingInt64 {
+		bitpack.Unpack(d.buffer[:], packed, uint(d.width))
 	} else {
+		var padded [groupSize*8 + bitpack.PaddingInt64]byte
+		copy(padded[:size], packed)
 		bitpack.Unpack(d.buffer[:], padded[:], uint(d.width))
 	}
+	last, least := d.last, d.minDelta
 	for i, v := range d.buffer[:n] {
-		d.last += d.minDelta + v
-		d.buffer[i] = d.last
+		last += least + v
+		d.buffer[i] = last
 	}
+	d.last = last
 	d.from, d.to, d.left, d.groupsLeft = 0, n, d.left-n, d.groupsLeft-1
 	return nil
 }

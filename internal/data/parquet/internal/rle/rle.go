@@ -51,6 +51,25 @@ func (d *Decoder) SkipRun(value int32, n int) bool {
 	return true
 }
 
+// Skip passes over the next n values.
+func (d *Decoder) Skip(n int) error {
+	for n > 0 {
+		switch groups := min(d.packed, n) / 8; {
+		case d.repeats > 0:
+			d.repeats, n = max(d.repeats-n, 0), n-d.repeats
+		case len(d.unpacked) > 0:
+			d.unpacked, n = d.unpacked[min(n, len(d.unpacked)):], n-len(d.unpacked)
+		case groups > 0 && groups*d.width <= len(d.data):
+			d.data, d.packed, n = d.data[groups*d.width:], d.packed-8*groups, n-8*groups
+		default:
+			if err := d.refill(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // HasMore reports whether values are left, other than those that may pad a packed run. With no width, that is kept as repeats.
 func (d *Decoder) HasMore() bool {
 	rest := d.data[min((d.packed*d.width+7)/8, len(d.data)):]
