@@ -16,10 +16,12 @@ const runRows = 128
 type RowPacker struct {
 	heads []byte
 	// tails has those of a few rows, for each column that has any. Those of strings with no code are in the batch's own memory.
-	tails []Column
-	own   []Column
-	flat  Column
-	tags  [runRows]uint64
+	tails   []Column
+	own     []Column
+	flat    Column
+	records Column      // of the last View
+	known   []knownTags // by cell
+	tags    [runRows]uint64
 }
 
 var errLargeRow = errors.New("a row is too large to hold")
@@ -33,30 +35,59 @@ func (p *RowPacker) Pack(l *Layout, dst []Column, b *Batch) error {
 			dst[c.at].Flatten()
 		}
 	}
+	if l.record == nil {
+		return nil
+	}
+	return p.packRecords(l, &dst[len(l.leaves)-1], b)
+}
+
+// View appends to dst the columns of a packed batch with b's rows. They share memory with b and with p.
+func (p *RowPacker) View(l *Layout, dst []Column, b *Batch) ([]Column, error) {
+	for i := range l.cells {
+		if c := &l.cells[i]; c.kind == apartCell {
+			dst = append(dst, b.Columns[c.source])
+		}
+	}
+	if l.record == nil {
+		return dst, nil
+	}
+	p.records.Reset(l.record)
+	err := p.packRecords(l, &p.records, b)
+	return append(dst, p.records), err
+}
+
+func (p *RowPacker) packRecords(l *Layout, records *Column, b *Batch) error {
 	mem.Resize(&p.own, len(l.cells))
-	for from, rows := 0, b.Rows(); from < rows && l.record != nil; from += runRows {
+	for i := range mem.Resize(&p.known, len(l.cells)) {
+		p.known[i].follow(&l.cells[i], b)
+	}
+	for from, rows := 0, b.Rows(); from < rows; from += runRows {
 		n := min(runRows, rows-from)
 		clear(mem.Resize(&p.heads, n*l.head+mem.ShortValue))
 		p.tails = p.tails[:0]
 		for i := range l.cells {
-			if c := &l.cells[i]; c.kind != apartCell && !p.put(c, l.head, &b.Columns[c.source], from, from+n, &p.own[i]) {
+			if c := &l.cells[i]; c.kind != apartCell && !p.put(c, l.head, &b.Columns[c.source], from, from+n, &p.own[i], p.known[i].tags) {
 				return errLargeRow
 			}
 		}
-		p.assemble(&dst[len(l.leaves)-1], l.head, n)
+		p.assemble(records, l.head, n)
 	}
 	clear(p.tails[:cap(p.tails)])
 	return nil
 }
 
 // put fills one cell of the heads from some rows of src, and notes their tails, for which it may use own.
-func (p *RowPacker) put(c *cell, head int, src *Column, from, to int, own *Column) (ok bool) {
+func (p *RowPacker) put(c *cell, head int, src *Column, from, to int, own *Column, known []uint16) (ok bool) {
+	tags, nulls := p.tags[:to-from], uint64(c.leaf.MaxDef)
+	if len(known) > 0 && lookUpTags(tags, known, src.Indexes[from:to], src.Levels(from, to), c.leaf.MaxDef) {
+		p.putTags(c, head, tags, src.Levels(from, to))
+		return true
+	}
 	if c.kind == lengthCell {
 		src, from, to = src.Flat(from, to, own)
 	} else {
 		src, from, to = src.Flat(from, to, &p.flat)
 	}
-	tags, nulls := p.tags[:to-from], uint64(c.leaf.MaxDef)
 	switch c.kind {
 	case fixedCell:
 		putValues(p.heads[c.at:], head, src.SlotData(from, to), c.leaf.Width)
@@ -78,14 +109,57 @@ func (p *RowPacker) put(c *cell, head int, src *Column, from, to int, own *Colum
 			p.tails = append(p.tails, *own)
 		}
 	}
-	for i, level := range src.Levels(from, to) {
+	p.putTags(c, head, tags, src.Levels(from, to))
+	return true
+}
+
+// knownTags are those of a dictionary's entries in a listCell, plus 1. One that would escape has 0.
+type knownTags struct {
+	of   *Dictionary
+	cell *cell
+	tags []uint16
+}
+
+// follow finds them for a cell's column of a batch, if that is a vector with fewer entries than rows.
+func (k *knownTags) follow(c *cell, b *Batch) {
+	d := b.Columns[c.source].Dictionary
+	if c.kind != listCell || d == nil || d.Len() > b.Rows() {
+		k.of, k.tags = nil, k.tags[:0]
+		return
+	}
+	if k.of != d || k.cell != c {
+		k.of, k.cell, k.tags = d, c, k.tags[:0]
+	}
+	for entry := len(k.tags); entry < d.Len(); entry++ {
+		k.tags = append(k.tags, *c.slotOf(d.Entries.Bytes(entry)))
+	}
+}
+
+// lookUpTags reports whether no value has to escape.
+func lookUpTags(tags []uint64, known []uint16, indexes []int32, levels []byte, top byte) bool {
+	var all uint64
+	for i, entry := range indexes[:len(tags)] {
+		tags[i] = uint64(known[entry]) - 1
+	}
+	for i, level := range levels {
+		tags[i] &= -uint64(mem.Bit(level == top))
+	}
+	for _, tag := range tags {
+		all |= tag
+	}
+	return int64(all) >= 0
+}
+
+// putTags puts one cell's into the heads. Those of NULLs do not count.
+func (p *RowPacker) putTags(c *cell, head int, tags []uint64, levels []byte) {
+	nulls := uint64(c.leaf.MaxDef)
+	for i, level := range levels {
 		tags[i] = uint64(level) + (tags[i]-nulls)&-uint64(mem.Bit(level == c.leaf.MaxDef))
 	}
 	for i := 0; i < len(tags) && c.bits > 0; i++ {
 		word := p.heads[i*head+c.tagAt:]
 		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|tags[i]<<(c.shift&7))
 	}
-	return true
 }
 
 func putValues(heads []byte, head int, values []byte, width int) {

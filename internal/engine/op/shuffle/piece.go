@@ -79,9 +79,8 @@ func (s *Set) ReadKeys(b *columnar.Batch, keys *key.Keys) {
 
 // A Packer turns a set's rows into those of its pieces. The zero value is ready, for one set.
 type Packer struct {
-	rows   columnar.RowPacker
-	packed *columnar.Batch
-	all    columnar.Batch
+	rows columnar.RowPacker
+	all  columnar.Batch
 }
 
 // Pack returns b's rows as pieces have them, in memory that it shares with b and uses again.
@@ -89,12 +88,8 @@ func (p *Packer) Pack(s *Set, b *columnar.Batch) (*columnar.Batch, error) {
 	if s.Layout == nil {
 		return b, nil
 	}
-	if p.packed == nil {
-		p.packed = s.Layout.NewBatch()
-	}
-	p.packed.Reset()
-	err := p.rows.Pack(s.Layout, p.packed.Columns, b)
-	p.all.Columns = append(p.all.Columns[:0], p.packed.Columns...)
+	var err error
+	p.all.Columns, err = p.rows.View(s.Layout, p.all.Columns[:0], b)
 	for _, column := range s.loose {
 		p.all.Columns = append(p.all.Columns, b.Columns[column])
 	}
