@@ -2,6 +2,7 @@ package columnar
 
 import (
 	"math"
+	"unsafe"
 
 	"lockstep/internal/data/columnar/mem"
 )
@@ -88,6 +89,18 @@ func (c *Column) GatherValues(src *Column, slots []int32) {
 }
 
 func gatherFixed[T any](dst, src []T, slots []int32) {
+	// From a large source, each step's values are prefetched during the one before.
+	const step, large = 64, 1 << 20
+	if len(src)*int(unsafe.Sizeof(src[0])) > large {
+		for ; len(slots) > step; dst, slots = dst[step:], slots[step:] {
+			mem.Prefetch(src, slots[step:min(2*step, len(slots))])
+			gatherAtHand(dst, src, slots[:step])
+		}
+	}
+	gatherAtHand(dst, src, slots)
+}
+
+func gatherAtHand[T any](dst, src []T, slots []int32) {
 	dst, i := dst[:len(slots)], 0
 	for ; i < len(slots)-3; i += 4 {
 		to, from := dst[i:i+4:i+4], slots[i:i+4:i+4]

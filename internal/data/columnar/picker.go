@@ -135,8 +135,9 @@ func (p *Picker) number(wanted []int32) (earlier int) {
 	mask, slotBits, tagBits := uint32(len(latest)-1), uint(bits.TrailingZeros(uint(len(latest))))&31, uint(p.tagBits)&31
 	indexes := mem.Resize(&p.indexes, len(wanted))[:len(wanted)]
 	for i, row := range wanted {
-		if i%runRows == 0 && tagBits == 0 {
-			mem.Prefetch(latest, wanted[i:min(i+runRows, len(wanted))])
+		const step = 64
+		if i%step == 0 && tagBits == 0 {
+			mem.Prefetch(latest, wanted[min(i+step, len(wanted)):min(i+2*step, len(wanted))])
 		}
 		slot, tag := &latest[uint32(row)&mask], uint32(row)>>slotBits
 		// Another row's tag turns into high bits, and so does a forgotten entry.

@@ -202,17 +202,19 @@ func (r *RowStore) check(first int) bool {
 
 // GatherPacked appends the given rows, which may repeat, to the first columns of dst, which are those of a packed batch.
 func (r *RowStore) GatherPacked(dst []Column, rows []int32) {
-	var s recordRun
 	for i := range r.packed.Columns {
 		src := &r.packed.Columns[i]
-		if src.Leaf != r.record {
+		if src.Leaf != r.record || src.Leaf.Width == 0 {
 			dst[i].Gather(src, rows)
 			continue
 		}
-		for some := range slices.Chunk(rows, runRows) {
-			r.fetch(&s, some)
-			dst[i].GatherValues(src, some)
+		const step = 32
+		starts := r.startsOf(rows)
+		for first := 0; first < len(rows); first += step {
+			r.prefetch(starts, first+step, first+2*step)
+			dst[i].GatherValues(src, rows[first:min(first+step, len(rows))])
 		}
+		mem.Put(mem.Bytes(starts[:cap(starts)]))
 	}
 }
 
@@ -239,10 +241,20 @@ func (r *RowStore) gatherFlat(dst func(column int) *Column, rows []int32) {
 			cells = i + 1
 		}
 	}
-	var s recordRun
-	for ; len(rows) > 0 && cells > 0; rows = rows[s.n:] {
-		r.fetch(&s, rows[:min(len(rows), runRows)])
+	if cells == 0 || len(rows) == 0 {
+		return
+	}
+	s, starts := recordRun{data: r.records().Data}, r.startsOf(rows)
+	defer mem.Put(mem.Bytes(starts[:cap(starts)]))
+	r.prefetch(starts, 0, runRows)
+	for first := 0; first < len(rows); first += runRows {
+		s.n = copy(s.starts[:], starts[first:])
+		for i, start := range s.starts[:s.n] {
+			s.cursors[i] = start + r.head
+		}
 		for i, column := range r.given[:cells] {
+			// The next run comes a few records at a time, since the processor would drop most of a burst of prefetches.
+			r.prefetch(starts, first+runRows+i*runRows/cells, first+runRows+(i+1)*runRows/cells)
 			switch c := &r.cells[i]; {
 			case c.kind == apartCell:
 			case column == unwanted:
@@ -262,28 +274,30 @@ func (r *RowStore) gatherRepeated(dst []Column, rows []int32) {
 	}
 }
 
-// fetch makes s the records of some rows, and has them brought to the cache.
-func (r *RowStore) fetch(s *recordRun, rows []int32) {
-	records, head := r.records(), r.head
-	s.data, s.n = records.Data, len(rows)
-	starts, cursors := s.starts[:len(rows)], s.cursors[:len(rows)]
-	if r.record.Width > 0 {
-		for i, row := range rows {
-			starts[i] = int(row) * head
-			cursors[i] = starts[i] + head
-		}
-	} else {
-		offsets := records.Offsets
-		mem.Prefetch(offsets, rows)
-		for i, row := range rows {
-			starts[i] = offsets[row]
-			cursors[i] = starts[i] + head
-		}
+// startsOf returns where the records of some rows begin, in memory from mem.Get.
+func (r *RowStore) startsOf(rows []int32) []int {
+	room := mem.Get(OffsetSize * len(rows))
+	starts := mem.View[int](room[:cap(room)])[:len(rows)]
+	if r.record.Width == 0 {
+		gatherFixed(starts, r.records().Offsets, rows)
+		return starts
 	}
+	for i, row := range rows {
+		starts[i] = int(row) * r.head
+	}
+	return starts
+}
+
+// prefetch has a range of some records brought to the cache, as far as there are so many.
+func (r *RowStore) prefetch(starts []int, from, to int) {
 	// Tails are read in whole vectors, which reach beyond a record's end.
 	const cacheLine, mostAhead, beyond = 64, 256, 24
-	size := min(len(s.data)/r.rows+beyond*mem.Bit(r.record.Width == 0), mostAhead, len(s.data))
+	if from >= min(to, len(starts)) {
+		return
+	}
+	data := r.records().Data
+	size := min(len(data)/r.rows+beyond*mem.Bit(r.record.Width == 0), mostAhead, len(data))
 	for at := 0; at < size+cacheLine-1; at += cacheLine {
-		mem.PrefetchBytes(s.data[min(at, size-1):], starts)
+		mem.PrefetchBytes(data[min(at, size-1):], starts[from:min(to, len(starts))])
 	}
 }

@@ -36,8 +36,8 @@ step: \
 	CMPQ AX, SI; \
 	JB   step
 
-// func gatherStringsAVX2(dst []byte, ends []int, data []byte, offsets []int, slots []int32) (done, at int)
-TEXT ·gatherStringsAVX2(SB), NOSPLIT, $0-136
+// func gatherStringsAVX2(dst []byte, ends []int, data []byte, offsets []int, slots []int32, prefetching int) (done, at int)
+TEXT ·gatherStringsAVX2(SB), NOSPLIT, $0-144
 	LOAD_BUFFERS(data_base+48(FP), data_len+56(FP))
 	MOVQ ends_base+24(FP), R12
 	MOVQ offsets_base+72(FP), R13
@@ -47,6 +47,18 @@ TEXT ·gatherStringsAVX2(SB), NOSPLIT, $0-136
 	JMP  test
 
 loop:
+	CMPQ       CX, prefetching+120(FP)
+	JGE        gather
+	MOVLQSX    (2*const_stringsAhead*4)(R15)(CX*4), BX
+	PREFETCHT0 (R13)(BX*8)
+	MOVLQSX    (const_stringsAhead*4)(R15)(CX*4), BX
+	CMPQ       BX, R14
+	JAE        gather
+	MOVQ       (R13)(BX*8), AX
+	PREFETCHT0 (R9)(AX*1)
+	PREFETCHT0 (const_stringStep-1)(R9)(AX*1)
+
+gather:
 	MOVLQSX (R15)(CX*4), BX
 	CMPQ    BX, R14
 	JAE     done
@@ -66,8 +78,8 @@ test:
 	JB   loop
 
 done:
-	MOVQ CX, done+120(FP)
-	MOVQ DI, at+128(FP)
+	MOVQ CX, done+128(FP)
+	MOVQ DI, at+136(FP)
 	VZEROUPPER
 	RET
 
