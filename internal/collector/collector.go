@@ -15,7 +15,7 @@ import (
 const (
 	// Between collections the heap grows by leastGarbage, by a part of what is live, or by some times what must be
 	// scanned, whichever is most. The last is never more than Go's own rule gives.
-	leastGarbage, partOfLive, timesScanned = 32 << 20, 5, 8
+	leastGarbage, partOfLive, timesScanned = 32 << 20, 10, 8
 	// After Spare, it grows beyond sparedHeap only by this part of what is live.
 	sparedHeap, sparingPart = 320 << 20, 5
 	// smallestHeap is what Go takes a smaller one to be, and usualPercent is its own rule.
