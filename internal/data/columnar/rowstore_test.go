@@ -98,6 +98,49 @@ func TestARowStoreGivesBackAnyRowsUnderAnyCodesAlsoAfterTheyHaveTravelled(t *tes
 	}
 }
 
+func TestAViewOfDictionaryVectorsHasTheRecordsOfTheirValues(t *testing.T) {
+	r := ct.Seeded(t)
+	for range 300 {
+		s := ct.RandomSchema(t, r)
+		entries, codes := codedBatch(r, s, 1+r.IntN(30))
+		l, vectors, dictionaries := layoutOf(t, s, codes), columnar.NewBatch(s), make([]columnar.Dictionary, len(s.Leaves))
+		var packer columnar.RowPacker
+		for try := range 3 { // The second has the dictionaries of the first, and the third has others.
+			if try == 2 {
+				entries, dictionaries = ct.RandomBatch(r, s, 1+r.IntN(30)), make([]columnar.Dictionary, len(s.Leaves))
+			}
+			rows, flat, want := ct.RandomRows(400, entries.Rows(), r.Int32N), columnar.NewBatch(s), l.NewBatch()
+			flat.Gather(entries, rows)
+			for i, c := range flat.Columns {
+				if vectors.Columns[i] = c; c.Leaf.MaxRep == 0 {
+					dictionaries[i] = columnar.Dictionary{Entries: entries.Columns[i], Longest: len(entries.Columns[i].Data)}
+					vectors.Columns[i] = columnar.Column{Leaf: c.Leaf, Def: c.Def, Dictionary: &dictionaries[i], Indexes: rows}
+				}
+			}
+			got, err := packer.View(l, nil, vectors)
+			ct.Check(t, errors.Join(err, new(columnar.RowPacker).Pack(l, want.Columns, flat)))
+			if !slices.Equal((&columnar.Batch{Columns: got}).Frame(nil, 0, len(rows)), want.Frame(nil, 0, len(rows))) {
+				t.Fatal("the packed rows differ")
+			}
+		}
+	}
+}
+
+func TestValuesAreGatheredFromAColumnThatNoCacheHolds(t *testing.T) {
+	const rows = 300_000
+	r, s := ct.Seeded(t), columnar.Flat(columnar.Spec{Name: "v", Kind: columnar.Int, Width: 4})
+	all := columnar.NewBatch(s)
+	for row := range int32(rows) {
+		columnar.AppendValue(&all.Columns[0], row)
+	}
+	for range 50 {
+		chosen, got := ct.RandomRows(300, rows, r.Int32N), columnar.NewBatch(s)
+		if got.Gather(all, chosen); !slices.Equal(columnar.Values[int32](&got.Columns[0]), chosen) {
+			t.Fatalf("%d rows are gathered wrongly", len(chosen))
+		}
+	}
+}
+
 func TestALearntCodeTakesFewBitsMoreThanItsValuesHaveOrElseItsColumnIsApart(t *testing.T) {
 	var r *rand.Rand
 	letters := func(alphabet string, n int) (text string) {

@@ -95,13 +95,16 @@ func TestOnlyStringsThatAreStrictlyBetweenAreLeftOut(t *testing.T) {
 func TestStringsAreGatheredPrefixedAndUnprefixed(t *testing.T) {
 	eachWay(t, func(r *rand.Rand, place func([]byte) []byte) {
 		data, offsets, longest := []byte{9}, []int{1}, 1<<r.IntN(9)
+		if r.IntN(50) == 0 { // Only from so many bytes is anything prefetched.
+			data, offsets[0] = make([]byte, 300<<10), 300<<10
+		}
 		for range 1 + r.IntN(30) {
 			for range r.IntN(longest) {
 				data = append(data, byte(r.Uint32()))
 			}
 			offsets = append(offsets, len(data))
 		}
-		slots, want, wantEnds, plain := make([]int32, r.IntN(40)), []byte{7}, []int{1}, []byte{7}
+		slots, want, wantEnds, plain := make([]int32, r.IntN(80)), []byte{7}, []int{1}, []byte{7}
 		for i := range slots {
 			slots[i] = r.Int32N(int32(len(offsets) - 1))
 			v := data[offsets[slots[i]]:offsets[slots[i]+1]]
