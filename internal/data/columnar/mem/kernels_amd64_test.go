@@ -96,7 +96,7 @@ func TestStringsAreGatheredPrefixedAndUnprefixed(t *testing.T) {
 	eachWay(t, func(r *rand.Rand, place func([]byte) []byte) {
 		data, offsets, longest := []byte{9}, []int{1}, 1<<r.IntN(9)
 		if r.IntN(50) == 0 { // Only from so many bytes is anything prefetched.
-			data, offsets[0] = make([]byte, 300<<10), 300<<10
+			data, offsets[0] = bytes.Repeat(data, 300<<10), 300<<10
 		}
 		for range 1 + r.IntN(30) {
 			for range r.IntN(longest) {
