@@ -223,6 +223,9 @@ func (p *step) outputRowBytes(plan PlanKind) float64 {
 	if plan == PlanLookup && p.keepsOrder(plan) && !probe.Clustered { // otherwise a partner's rows lie together
 		indices = build.Indexed * math.Log2(partners+1) / 8
 	}
+	if fanOut := p.Estimates.Output / max(p.passed(skew.Probe), 1); fanOut > 1 { // It is the probe row that repeats then.
+		return min(probe.Packed/fanOut+probe.Indexed, probe.Packed) + min(partner*fanOut*partners/groupRows, partner)
+	}
 	return probe.Packed + min(partner*partners/groupRows+indices, partner)
 }
 

@@ -16,6 +16,8 @@ import (
 const (
 	// partLoading is the part of a life that loading a part should take.
 	partLoading = 0.15
+	// A part that takes partRound of a life is joined in one round, and never saved or loaded. That is worth moreParts times as many.
+	partRound, moreParts = 0.6, 3
 	// Dividing loses the order of the rows, so staying whole must take spillWorth times as long, or orderWorth for a sorted table.
 	spillWorth = 1.5
 	// A new worker needs this part of its life beyond its loading before it has a first row written.
@@ -46,6 +48,9 @@ func (p *step) tooSlowToLoad(loading float64) *flow.Shortage {
 	whole := left + loading*math.Ceil(left/max(life*(1-firstRows)-loading, 1e-6))
 
 	parts := math.Ceil(loading / (partLoading * life))
+	if inOneRound := math.Ceil(again / (partRound * life)); inOneRound <= moreParts*parts {
+		parts = max(parts, inOneRound)
+	}
 	spooled := all.rows[skew.Build]*p.Sides[skew.Build].Passing*p.Sides[skew.Build].Packed + all.rows[skew.Probe]*p.Sides[skew.Probe].Passing*p.Sides[skew.Probe].Packed
 	inParts := p.beyondStart(lockstep.Phase{Read: int64(p.storedBytes(all)), Written: int64(spooled)}) + again/(1-partLoading) + parts*p.saved.Takes().Seconds()
 	worth := spillWorth

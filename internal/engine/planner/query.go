@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/flow"
+	"lockstep/internal/engine/op/spool"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
@@ -93,9 +94,23 @@ func (p *step) isOrdered(kind PlanKind) bool {
 	return p.spec.Sorted || kind == PlanLookup && p.spec.Probe != nil && !p.tables[skew.Probe].Spooled && p.keepsOrder(kind)
 }
 
+// spoolOwners returns the plan.Spool's. They spare a slow link the exchange of each part. But every rank then reads from every
+// other's objects, in row groups that are as many times smaller, and so seals must be rarer.
+func (p *step) spoolOwners() int {
+	const mostRanks, mostSlots, sealsInALife = 64, 512, 4
+	ranks, s := p.saved.Ranks, p.spec.Spool
+	slots := ranks * s.Parts
+	if !p.slowLink() || s.Parts < 2 || s.Ordered || ranks > mostRanks || slots > mostSlots || sealsInALife*float64(slots)*spool.RequestTime.Seconds() > p.life() {
+		return 0
+	}
+	return ranks
+}
+
 func (p *step) sink(kind PlanKind, pairs bool) plan.Sink {
 	if p.spec.Spool != nil {
-		return plan.Sink{Spool: p.spec.Spool}
+		sink := *p.spec.Spool
+		sink.Owners = p.spoolOwners()
+		return plan.Sink{Spool: &sink}
 	}
 	out := &p.job.Output
 	return plan.Sink{Write: &plan.Write{
