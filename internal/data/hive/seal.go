@@ -6,13 +6,18 @@ import (
 	"lockstep"
 )
 
-// Each seal repeats the footer, which grows with the file. So a seal must follow so many times its bytes.
-const bytesPerFooterByte = 50
+const (
+	// Each seal repeats the footer, which grows with the file. So a seal must follow so many times its bytes.
+	bytesPerFooterByte = 50
+	// A seal of partitions costs a write for each open file. All ranks together may have mostCut of those, which
+	// is what S3 takes in half a second, and each rank two. It also names every file so far, of which there may be mostNamed.
+	mostCut, mostNamed = 1750, 64
+)
 
-// seals reports whether the Writer's files are cut as they grow. It then has one open at a time.
+// seals reports whether the Writer has one file open at a time, which is cut as it grows.
 func (w *Writer) seals() bool { return w.options.Seals && len(w.layout.InPath) == 0 }
 
-// CanSeal reports whether Seal would leave the file open, and so cost only a footer and one write.
+// CanSeal reports whether Seal would leave half of the open files open at least, and so add fewer files than parts.
 func (w *Writer) CanSeal() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -20,12 +25,21 @@ func (w *Writer) CanSeal() bool {
 }
 
 func (w *Writer) canSeal() bool {
-	f := w.last
-	if !w.seals() || len(w.open) == 0 || f.out == nil {
+	if !w.seals() && (!w.options.Seals || len(w.files) > mostNamed || len(w.open) > max(mostCut/w.round.Ranks(), 2)) {
 		return false
 	}
+	cut := 0
+	for _, f := range w.open {
+		if f.canCut() {
+			cut++
+		}
+	}
+	return cut > 0 && 2*cut >= len(w.open)
+}
+
+func (f *file) canCut() bool {
 	bytes, footer := f.parquet.Unsealed()
-	return bytes >= bytesPerFooterByte*footer && f.out.CanSeal(int(footer))
+	return f.out != nil && bytes >= bytesPerFooterByte*footer && f.out.CanSeal(int(footer))
 }
 
 // Rows returns how many the Streams have been given.
@@ -51,8 +65,9 @@ func (w *Writer) seal(note []byte, end bool) <-chan error {
 func (w *Writer) cut(end bool) (prefixes []lockstep.Prefix, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if end || !w.canSeal() {
-		for _, f := range w.open {
+	end = end || !w.canSeal()
+	for _, f := range w.open {
+		if end || !f.canCut() {
 			w.end(f)
 		}
 	}

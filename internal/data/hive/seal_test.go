@@ -23,7 +23,7 @@ func batchOf(values []int64) *columnar.Batch {
 	b := columnar.NewBatch(sealedSchema)
 	for _, v := range values {
 		columnar.AppendValue(&b.Columns[0], v)
-		columnar.AppendValue(&b.Columns[1], int64(0))
+		columnar.AppendValue(&b.Columns[1], v>>63)
 	}
 	return b
 }
@@ -49,12 +49,14 @@ func valuesIn(t *testing.T, out string) (values []int64, files int) {
 }
 
 func TestEachSealIsWholeFilesWithAllRowsSoFar(t *testing.T) {
-	// The third wave is too small for a footer of its own, so its file ends.
-	ends, values := []int{20_000, 40_000, 40_010, 60_000}, make([]int64, 60_000)
+	// The third wave is too small for a footer of its own, so its file ends. So does that of the partition which has one row of a wave.
+	ends, values := []int{40_000, 80_000, 80_010, 120_000}, make([]int64, 120_000)
 	for i := range values {
-		values[i] = rand.Int64()
+		if values[i] = rand.Int64(); i%40_000 == 1 {
+			values[i] *= -1
+		}
 	}
-	for partition, wantFiles := range map[string][]int{"": {1, 1, 1, 2}, "p": {1, 2, 3, 4}} {
+	for partition, wantFiles := range map[string][]int{"": {1, 1, 1, 2}, "p": {2, 3, 4, 5}} {
 		layout, err := NewLayout(sealedSchema, strings.Fields(partition))
 		ct.Check(t, err)
 		step := func(ctx context.Context, r *lockstep.Round) error {
@@ -78,7 +80,11 @@ func TestEachSealIsWholeFilesWithAllRowsSoFar(t *testing.T) {
 			job := locksteptest.Run(t, lockstep.Program{Name: "sealed", Step: step, Plan: plan}, locksteptest.Options{Ranks: 1})
 			result, err := job.Wait()
 			ct.Check(t, err)
-			if got, files := valuesIn(t, job.Out); !slices.Equal(got, values[:end]) || result.RowsOut != int64(end) || files != wantFiles[kept] {
+			want := slices.Clone(values[:end])
+			if partition != "" { // The rare one comes first, and each is in order.
+				slices.SortStableFunc(want, func(a, b int64) int { return int(a>>63 - b>>63) })
+			}
+			if got, files := valuesIn(t, job.Out); !slices.Equal(got, want) || result.RowsOut != int64(end) || files != wantFiles[kept] {
 				t.Errorf("by %q, seal %d has %d rows in %d files, and is said to have %d", partition, kept, len(got), files, result.RowsOut)
 			}
 		}
