@@ -18,7 +18,7 @@ const (
 	partLoading = 0.15
 	// A part that takes partRound of a life is joined in one round, and never saved or loaded. That is worth moreParts times as many.
 	partRound, moreParts = 0.6, 3
-	// Dividing loses the order of the rows, so staying whole must take spillWorth times as long, or orderWorth for a sorted table.
+	// Dividing loses the order of the rows, unless a shuffle does so anyway. So staying whole must take spillWorth times as long, or orderWorth for a sorted table.
 	spillWorth = 1.5
 	// A new worker needs this part of its life beyond its loading before it has a first row written.
 	firstRows = 0.1
@@ -45,7 +45,7 @@ func (p *step) tooSlowToLoad(loading float64) *flow.Shortage {
 	if !p.Progress.Begun() && again < lifeUsed*life { // The first workers will do.
 		return nil
 	}
-	whole := left + loading*math.Ceil(left/max(life*(1-firstRows)-loading, 1e-6))
+	whole := p.workSeconds(p.rest(building)) + left + loading*math.Ceil(left/max(life*(1-firstRows)-loading, 1e-6))
 
 	parts := math.Ceil(loading / (partLoading * life))
 	if inOneRound := math.Ceil(again / (partRound * life)); inOneRound <= moreParts*parts {
@@ -54,7 +54,9 @@ func (p *step) tooSlowToLoad(loading float64) *flow.Shortage {
 	spooled := all.rows[skew.Build]*p.Sides[skew.Build].Passing*p.Sides[skew.Build].Packed + all.rows[skew.Probe]*p.Sides[skew.Probe].Passing*p.Sides[skew.Probe].Packed
 	inParts := p.beyondStart(lockstep.Phase{Read: int64(p.storedBytes(all)), Written: int64(spooled)}) + again/(1-partLoading) + parts*p.saved.Takes().Seconds()
 	worth := spillWorth
-	if p.sortedBy() != "" {
+	if p.Plan == PlanShuffle {
+		worth = 1
+	} else if p.sortedBy() != "" {
 		worth = orderWorth
 	}
 	if whole <= worth*inParts {
