@@ -41,6 +41,8 @@ type step struct {
 	// Outgrown is as in a plan.Budget.
 	Outgrown  float64
 	Estimates plan.Sample
+	// Absent is about the part of the probe rows that have no partner.
+	Absent float64
 
 	// Phase is that of the round last planned, and Modelled its seconds by the cost function. Its Plan is never PlanAuto.
 	Phase    phase
@@ -73,7 +75,9 @@ type step struct {
 	Spreads    int
 	LargeWaves bool
 	// NeedsAll says that the ranks have had no room for each other's buckets.
-	NeedsAll     bool
+	NeedsAll bool
+	// FewBuckets is as in a schedule.Attendance.
+	FewBuckets   int
 	HasEmptyFile bool
 
 	job    *setting
@@ -208,11 +212,18 @@ func (p *step) begin(expected *cardinality.Estimate) {
 			p.Estimates.Output = max(p.Estimates.Output, min(e.Pairs, p.job.mostRows()))
 		}
 	}
+	p.Absent = 1 - min(e.Partnered[0]/max(p.passed(skew.Probe), 1), 1)
+	if !isBare(s.Build) { // Each row is taken to have had one partner, before the others were dropped.
+		p.Absent = 1 - min(build.Passing, 1)
+	}
 	if p.joins() && probe.Pilot.Rows == 0 {
 		p.guessPilot()
 	}
 	if p.choose(); p.writesOutput() && p.job.Output.Written == 0 {
 		p.job.Output.Unique, p.job.Output.Repeated = p.plainStrings(e)
+	}
+	if p.FewBuckets = p.fewBuckets(); p.FewBuckets > 0 {
+		p.attend()
 	}
 }
 
@@ -252,7 +263,6 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	task.Query = p.query()
 	for i, w := range task.Work {
 		if set := task.Query.Sets[w.Set]; w.Action == plan.Filling {
-			task.Work[i].Expected = set.Rows * float64(w.Rows) / float64(p.Sides[set.Side].Rows)
 			task.Work[i].Remaking = p.remaking(set.Side, &w)
 		}
 	}
@@ -278,8 +288,10 @@ func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Sh
 	w := p.inWaves(all.part(rounds))
 	if task.Sizes = p.sizes(w); p.joins() {
 		task.Undecided = []plan.Ranges{flow.Own: p.Progress.Set.Undecided}
+		p.planFilter(w, &task.Sizes)
 	}
-	task.LateStart = p.lateStart(w)
+	written, _ := p.written(w)
+	task.LateStart, task.WritesMuch = p.lateStart(w), written > 2*largestWave
 	p.fitOpenPasses(task.Sizes)
 	task.Work, shares = p.Progress.Plan(schedule.Wish{
 		Stages: p.stages(), Reads: [2]bool{p.Phase.reads(skew.Build), p.Phase.reads(skew.Probe)}, Parts: rounds,

@@ -129,7 +129,7 @@ func (s *rankRound) open() (err error) {
 		s.forgetSets()
 	}
 	s.newcomer, s.fetcher = s.LateStart > 0 && s.round.Elapsed() > s.LateStart || s.round.Replaying(), s.newFetcher()
-	s.asker.Planned, s.asker.Columns, s.asker.Latency = s.Takes, s.round.GridColumns(), s.round.Latency
+	s.asker.Planned, s.asker.Latency = s.Takes, s.round.Latency
 	return s.openQuery()
 }
 
@@ -145,7 +145,9 @@ func (s *rankRound) find(action plan.Action) int {
 func (s *rankRound) mark(m plan.Mark) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.result.Marks[m] = time.Since(s.began)
+	if m > plan.MarkMatched || s.result.Marks[plan.MarkMatched] == 0 { // What it is dealt comes after its own.
+		s.result.Marks[m] = s.round.Elapsed()
+	}
 }
 
 // about returns a rank's share, and what it has posted.
