@@ -12,6 +12,13 @@ import (
 func (p *step) choose() {
 	out := &p.job.Output
 	switch named := p.job.Codec; {
+	case p.spec.Spool != nil:
+		p.choosePlan()
+		p.SpoolCodec, _ = plan.ChooseCodec(*p.saved, func(c parquet.Codec) []lockstep.Phase {
+			p.SpoolCodec = c
+			return p.cost(p.inWaves(p.rest(joining)))
+		})
+		return
 	case named != "" && named != CodecAuto:
 		out.Codec, out.CodecReason = named, "it was asked for"
 	case p.writesOutput() && out.Written == 0 && (p.allRows() > 0 || out.Codec == ""):
@@ -29,7 +36,7 @@ func (p *step) choose() {
 
 // written estimates the bytes that a rank writes, and the CPU seconds that the codec takes beyond Snappy's.
 func (p *step) written(w work) (bytes, compressing float64) {
-	codec := parquet.Snappy
+	codec := p.SpoolCodec
 	if p.writesOutput() {
 		codec = parquet.Codec(p.job.Output.Codec)
 	}

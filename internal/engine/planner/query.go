@@ -109,7 +109,7 @@ func (p *step) spoolOwners() int {
 func (p *step) sink(kind PlanKind, pairs bool) plan.Sink {
 	if p.spec.Spool != nil {
 		sink := *p.spec.Spool
-		sink.Owners = p.spoolOwners()
+		sink.Owners, sink.Codec = p.spoolOwners(), p.SpoolCodec
 		return plan.Sink{Spool: &sink}
 	}
 	out := &p.job.Output

@@ -11,6 +11,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/cardinality"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
@@ -49,6 +50,8 @@ type step struct {
 	Modelled float64
 	Plan     PlanKind
 	Reason   string // for the Plan
+	// SpoolCodec is for its spool, if it has one.
+	SpoolCodec parquet.Codec
 	Progress schedule.Progress
 	Pace     pace
 	// Reads is the stored bytes of a rank's rows in the round last planned. Overruns counts the tries at that round that were too long.

@@ -53,7 +53,7 @@ type Sink struct {
 // o.Room is for dividing the rows into parts.
 func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, schema *columnar.Schema, o write.Options) (*Sink, error) {
 	slots, streams, room := slotsOf(p), max(o.Streams, 1), max(o.Room, int(r.Memory()/leastRoomPart))
-	lanes, options := streams, parquet.WriteOptions{Codec: parquet.Snappy, GroupBytes: mostGroupBytes}
+	lanes, options := streams, parquet.WriteOptions{Codec: cmp.Or(p.Codec, parquet.Snappy), GroupBytes: mostGroupBytes}
 	if o.GroupBytes > 0 {
 		options.GroupBytes = min(o.GroupBytes, mostGroupBytes)
 	}
