@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"lockstep/internal/engine/plan"
@@ -9,7 +10,7 @@ import (
 
 // The Dealer's times. None of them matters to the result.
 const (
-	// RoundTime is how long a Scanning goes on before it is saved, and so the most that a killed submitter loses.
+	// RoundTime is how long a Scanning goes on before it is saved, unless it is nearly done. A killed submitter loses twice that at most.
 	RoundTime = time.Minute
 	// The estimates go through all morsels, so they are worked out only every dealEvery, and dealPerRank more for each rank.
 	dealEvery, dealPerRank = 50 * time.Millisecond, 100 * time.Microsecond
@@ -21,6 +22,8 @@ const (
 	lastWords, longWait = 300 * time.Millisecond, 2 * time.Second
 	// mostLosses is how many workers some work may outlive in one round. It may be what ends them, and the coordinator counts such errors by rounds.
 	mostLosses = 3
+	// After hastyLosses workers, more are likely to follow.
+	hastyLosses = 2
 )
 
 // A Presence is what the coordinator knows of a rank: see lockstep.RankState.
@@ -28,6 +31,8 @@ type Presence struct {
 	Worker            uint64
 	Missing, Finished bool
 	Left              time.Duration
+	Rate              int64
+	Busy              bool
 }
 
 // Terms are what a Dealer needs beside the round.
@@ -42,6 +47,11 @@ type Terms struct {
 	// Life is a worker's, and MaxRows the most that the round may write. Either may be zero.
 	Life    time.Duration
 	MaxRows int64
+	// Takes is how long the round should take on sound links, and Slow has the ranks that it was planned to do without.
+	Takes time.Duration
+	Slow  plan.Ranges
+	// HasSurplus says that the round has more rows than a life can do.
+	HasSurplus bool
 }
 
 // A Dealer directs the workers of one round, from their seals alone. It gives those that are nearly through some work of whoever would
@@ -54,13 +64,18 @@ type Dealer struct {
 	workers  []*worker // by rank
 	rows     *rowDealer
 	buckets  *bucketDealer
+	links    links
 	dealAt   time.Duration
 	// latency is the longest that a worker has reported.
 	latency time.Duration
 	lastID  uint64
+	// lost counts the workers that have been replaced.
+	lost int
 
 	// refused says that the planner must see a worker's result, so that nothing more is dealt.
 	refused bool
+	// regroups says the same of a round that is ended so that the next can do without the slow links.
+	regroups bool
 	// ending is when no more rows were to be begun, and rested when most workers had ended their own work after that. Each is never until then.
 	ending, rested          time.Duration
 	windsUp, settles, stops bool
@@ -77,6 +92,9 @@ type worker struct {
 	successor bool
 	// rested says that its own work has ended, and overtaken that others have done some of it.
 	rested, overtaken bool
+	// rate is the last Rate that it had. Its link has been busy and slow for slowFor, since it last was any better.
+	rate    float64
+	slowFor time.Duration
 	// stale says that its last order is out of date.
 	stale bool
 	queue
@@ -93,6 +111,9 @@ func NewDealer(p *Progress, t Terms) *Dealer {
 	d := &Dealer{Terms: t, progress: p, served: p.served(&p.Set), ending: never, rested: never}
 	for rank := range p.Ranks {
 		d.workers = append(d.workers, &worker{rank: rank})
+		if t.Slow.Has(rank) {
+			d.workers[rank].slowFor = d.steadyFor()
+		}
 	}
 	d.rows = newRowDealer(d)
 	d.buckets = newBucketDealer(d)
@@ -116,11 +137,14 @@ func (d *Dealer) meet(rank int, id uint64) *worker {
 		return w
 	case w.id != 0:
 		last := w
+		if d.lost++; d.lost == hastyLosses {
+			d.tellAll()
+		}
 		w = &worker{rank: rank, successor: true, queue: d.rows.inherit(last)}
 		d.buckets.drop(last, func(*bucketDeal) bool { return true })
 		d.workers[rank] = w
 	}
-	w.id, w.since, w.stale = id, d.now, w.stale || w.successor || d.windsUp || d.stops
+	w.id, w.since, w.stale = id, d.now, w.stale || w.successor || d.windsUp || d.stops || d.lost >= hastyLosses
 	return w
 }
 
@@ -156,7 +180,8 @@ func (d *Dealer) Sealed(now time.Duration, s Seal) error {
 func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Orders {
 	d.now = now
 	for rank, present := range ranks {
-		d.meet(rank, present.Worker).Presence = present
+		w := d.meet(rank, present.Worker)
+		w.Presence, w.rate = present, cmp.Or(float64(present.Rate), w.rate)
 		d.refused = d.refused || present.Finished // An earlier coordinator has stopped it.
 	}
 	if !d.stops {
@@ -172,7 +197,7 @@ func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Orders {
 }
 
 func (d *Dealer) orderOf(w *worker) plan.Orders {
-	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Settle: d.settles, Stop: d.stops, Successor: w.successor}
+	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Settle: d.settles, Stop: d.stops, Successor: w.successor, Slow: d.stops && d.links.spared.Has(w.rank), Hasty: d.lost >= hastyLosses}
 	for _, t := range w.tasks {
 		if t.isDealt() {
 			o.Deals = append(o.Deals, t.deal)
@@ -185,11 +210,17 @@ func (d *Dealer) orderOf(w *worker) plan.Orders {
 }
 
 func (d *Dealer) advance() {
-	if d.ending == never && (d.refused || d.rows.areOver() || d.isTimeUp()) {
-		d.ending, d.dealAt = d.now, d.now
+	due := d.now >= d.dealAt
+	if due {
+		d.dealAt = d.now + dealEvery + dealPerRank*time.Duration(len(d.workers))
+		d.reviewLinks()
+		d.regroups = d.regroups || (d.ending == never || d.rows.at < 0) && !d.refused && d.shouldRegroup()
 	}
-	if d.now >= d.dealAt && !d.refused {
-		if d.dealAt = d.now + dealEvery + dealPerRank*time.Duration(len(d.workers)); d.ending == never {
+	if d.ending == never && (d.refused || d.regroups || d.rows.areOver() || d.isTimeUp()) {
+		d.ending, due = d.now, true
+	}
+	if due && !d.refused && !d.regroups {
+		if d.ending == never {
 			d.rows.deal()
 		}
 		d.buckets.deal()
@@ -200,9 +231,13 @@ func (d *Dealer) advance() {
 	stops := d.isOver()
 	if stops || windsUp && !d.windsUp || settles && !d.settles {
 		d.windsUp, d.settles, d.stops = windsUp, settles, stops
-		for _, w := range d.workers {
-			w.stale = true
-		}
+		d.tellAll()
+	}
+}
+
+func (d *Dealer) tellAll() {
+	for _, w := range d.workers {
+		w.stale = true
 	}
 }
 
@@ -225,9 +260,14 @@ func (d *Dealer) leastLife() time.Duration {
 	return least
 }
 
-// isTimeUp is false until some rows count. A round that outlasts its workers without that is planned smaller.
+// isTimeUp is false until some rows count, unless it takes the end of their files to seal any. A round that outlasts its workers without that is planned smaller.
 func (d *Dealer) isTimeUp() bool {
-	return d.rows.counted > 0 && (d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/8))
+	if d.rows.counted == 0 {
+		return d.HasSurplus && d.leastLife() < d.Life/5
+	}
+	// Ending a round idles the links for a seal or two, which a short rest is not worth.
+	rest := time.Duration(float64(d.now) * float64(d.rows.rows-d.rows.counted) / float64(d.rows.counted))
+	return d.now >= 2*RoundTime || d.now >= RoundTime && rest > RoundTime/2+d.rows.sealTime() || d.leastLife() < min(d.rows.sealTime(), d.Life/5)
 }
 
 // isOver reports whether the round has nothing left that is worth waiting for.
@@ -238,6 +278,8 @@ func (d *Dealer) isOver() bool {
 	}
 	if d.ending == never {
 		return false
+	} else if d.regroups {
+		return d.canRegroup()
 	}
 	var live int
 	var awaited []*worker
