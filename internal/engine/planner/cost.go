@@ -234,7 +234,7 @@ const groupRows = 1 << 17
 
 // A lookup is chosen if it takes at most so many times a shuffle's time. A fault costs a lookup
 // less, since no probe row is sent again. And shuffled, a sorted table's output is several times
-// as large, and its statistics are of no use.
+// as large, and its statistics are of no use. It takes several times as long while workers keep dying.
 const lookupWorth, orderWorth = 1.2, 3
 
 // choosePlan takes the plan that should be faster.
@@ -270,7 +270,7 @@ func (p *step) choosePlan() {
 	}
 	if p.sortedBy() != "" && lookup <= orderWorth*shuffle {
 		p.Plan, p.Reason = PlanLookup, fmt.Sprintf("it keeps the larger table's order by %s; %s", p.sortedBy(), p.Reason)
-	} else if lookup <= lookupWorth*shuffle {
+	} else if lookup <= lookupWorth*shuffle || p.job.Lasting > 0 && lookup <= orderWorth*shuffle {
 		p.Plan = PlanLookup
 	}
 }
@@ -322,6 +322,8 @@ const (
 	// replayUsed is the part that a round is planned to fill of the replay buffer, or of the makers' cache that has its memory.
 	// The rest is for shares above the mean.
 	replayUsed = 0.7
+	// While workers keep dying, a pass takes passPart of the time that one lasts, but leastPass seconds.
+	passPart, leastPass = 0.15, 1
 	// leastSent is what a round may send however small the replay buffer is.
 	leastSent = 256 * plan.KiB
 )
@@ -337,9 +339,18 @@ func (p *step) roundInput(w work) float64 {
 	return wholeInput
 }
 
+// inputRounds returns how many it takes to read the input of some work. The lookups of a round that builds too are sealed as in any other.
+func (p *step) inputRounds(w work) float64 {
+	lookups := work{plan: w.plan, phase: probing, rows: [2]float64{skew.Probe: w.rows[skew.Probe]}}
+	return (p.storedBytes(w)-p.storedBytes(lookups))/wholeInput + p.storedBytes(lookups)/p.roundInput(lookups)
+}
+
 // rounds returns how many it should take to do some work.
 func (p *step) rounds(w work) int {
 	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
+	if p.job.Lasting > 0 && !w.endsByTheClock() {
+		n = max(n, p.workSeconds(w)/max(passPart*p.job.Lasting.Seconds(), leastPass))
+	}
 	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
 	lives := p.Pace.Slowdown * (1 + p.Pace.ForWaves) / p.aim(w.phase)
 	if p.mayHaveSurplus(w) {
@@ -348,7 +359,7 @@ func (p *step) rounds(w work) int {
 	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
 	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.job.MinRounds == 0 || p.tables[skew.Probe].Spooled || !w.phase.reads(skew.Probe) {
-		n = max(n, p.storedBytes(w)/p.roundInput(w))
+		n = max(n, p.inputRounds(w))
 	} else if probe := &p.Progress.Tables[skew.Probe]; !p.Progress.Behind && probe.Open == nil {
 		n = max(n, float64(p.job.MinRounds-probe.Rounds))
 	}

@@ -42,6 +42,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"lockstep"
 	"lockstep/internal/data/listing"
@@ -97,6 +98,8 @@ type setting struct {
 	MemoryCap memoryCap
 	// Guarded is as in the Query.
 	Guarded bool
+	// Lasting is as in a plan.Result, or zero. It doubles with each round in which nobody dies.
+	Lasting time.Duration
 	// Bulky is set once a plan.Done has been.
 	Bulky bool
 	// Slow are the ranks that the last round's dealer would have the next do without.

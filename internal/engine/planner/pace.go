@@ -80,7 +80,7 @@ func (p *step) aimed() float64 {
 
 // sealsWaves reports whether a round that the clock ends loses no more than its last waves.
 func (p *step) sealsWaves(w work) bool {
-	return w.endsByTheClock() && p.writesOutput() && len(p.job.PartitionBy) == 0
+	return w.endsByTheClock() && p.hasSink() && (p.spec.Spool != nil || len(p.job.PartitionBy) == 0)
 }
 
 // mayHaveSurplus reports whether a round of some work seals its waves, and a life has two at least.

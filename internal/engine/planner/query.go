@@ -95,12 +95,15 @@ func (p *step) isOrdered(kind PlanKind) bool {
 }
 
 // spoolOwners returns the plan.Spool's. They spare a slow link the exchange of each part. But every rank then reads from every
-// other's objects, in row groups that are as many times smaller, and so seals must be rarer.
+// other's objects, in row groups that are as many times smaller. Those end at each seal, and whenever the sink's room is full.
 func (p *step) spoolOwners() int {
-	const mostRanks, mostSlots, sealsInALife = 64, 512, 4
+	const mostRanks, leastGroup = 64, 256 * plan.KiB
 	ranks, s := p.saved.Ranks, p.spec.Spool
-	slots := ranks * s.Parts
-	if !p.slowLink() || s.Parts < 2 || s.Ordered || ranks > mostRanks || slots > mostSlots || sealsInALife*float64(slots)*spool.RequestTime.Seconds() > p.life() {
+	if !p.slowLink() || s.Parts < 2 || s.Ordered || ranks > mostRanks {
+		return 0
+	}
+	slots, held := float64(ranks*s.Parts), float64(new(p.sizes(p.rest(probing))).DirectoriesRoom(p.saved.Memory)/2)*p.tables[skew.Probe].packing()
+	if sealing := spool.RequestTime.Seconds(); min(held/slots, sealing*float64(p.saved.LinkRate)) < leastGroup || slots*sealing > partLoading*p.life() {
 		return 0
 	}
 	return ranks

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
@@ -47,6 +48,13 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	if p.joins() && (worst.Refused || worst.Left == plan.NoRoom) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)
 	}
+	if worst.Lasting > 0 { // If a few buckets had the pass, it could not be cut smaller.
+		p.job.Lasting, seals = worst.Lasting, nil
+	} else if !slices.ContainsFunc(results, func(r plan.Result) bool { return r.Left == plan.Replaced }) {
+		if p.job.Lasting *= 2; p.job.Lasting > time.Hour {
+			p.job.Lasting = 0
+		}
+	}
 	aim, isTimed, before, scanned := p.aimed(), p.Progress.Planned.HasNewRows(), p.Progress.Done(), p.Progress.Planned.ScannedRows()
 	if t.Taken, err = p.Progress.Take(seals); errors.Is(err, schedule.ErrContents) && !p.Mismatched {
 		p.Mismatched = true
@@ -61,7 +69,9 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 		}
 		p.Pace.observePart(p.life(), aim, took, loading, part)
 	}
-	p.NeedsSampling = false // The routes are fixed now.
+	if p.NeedsSampling = false; worst.Lasting > 0 && !p.Progress.Begun() { // Otherwise the routes are fixed now.
+		p.choose()
+	}
 	if build := &p.Progress.Tables[skew.Build]; !build.Unread() && build.Open == nil {
 		p.Estimates.Grids = nil // Grids has all that is still needed of them.
 	}
@@ -172,6 +182,7 @@ func worstOf(results []plan.Result) (worst plan.Result) {
 			heavy[class] = max(heavy[class], lines)
 		}
 		worst.Loading, worst.Refused, worst.Sample = max(worst.Loading, r.Loading, r.Seeking), worst.Refused || r.Refused, cmp.Or(worst.Sample, r.Sample)
+		worst.Lasting = max(worst.Lasting, r.Lasting)
 		noRoom := r.Left == plan.NoRoom
 		if noRoom {
 			worst.Left = r.Left

@@ -52,8 +52,8 @@ type step struct {
 	Reason   string // for the Plan
 	// SpoolCodec is for its spool, if it has one.
 	SpoolCodec parquet.Codec
-	Progress schedule.Progress
-	Pace     pace
+	Progress   schedule.Progress
+	Pace       pace
 	// Reads is the stored bytes of a rank's rows in the round last planned. Overruns counts the tries at that round that were too long.
 	Reads    float64
 	Overruns int

@@ -84,7 +84,7 @@ func (s *rankRound) work(ctx context.Context) error {
 	if successor, _ := s.orders.hold(func(o *plan.Orders) bool { return o.Successor }); successor || s.newcomer {
 		s.result.Left = cmp.Or(s.result.Left, plan.Replaced)
 	}
-	s.result.Slow, _ = s.orders.hold(func(o *plan.Orders) bool { return o.Slow })
+	s.orders.change(func(o *plan.Orders) { s.result.Slow, s.result.Lasting = o.Slow, o.Lasting })
 	if s.result.Deals = int(s.orders.deals.Load()); !s.result.Overflow.Any() {
 		s.result.Overflow.Set = s.denied
 	}

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
 )
 
@@ -23,6 +24,8 @@ type bucketDealer struct {
 	mostAt     time.Duration
 	// someAt is the same for an eighth of them.
 	someAt time.Duration
+	// lostAt is when the first worker was replaced. lasting is as in a plan.Orders.
+	lostAt, lasting time.Duration
 }
 
 // A lot is the buckets of one owner.
@@ -47,7 +50,7 @@ type bucketDeal struct {
 
 func newBucketDealer(d *Dealer) *bucketDealer {
 	p := d.progress
-	b := &bucketDealer{Dealer: d, servers: p.servers(&p.Set), mostAt: never, someAt: never}
+	b := &bucketDealer{Dealer: d, servers: p.servers(&p.Set), mostAt: never, someAt: never, lostAt: never}
 	if b.settling = p.Set.Undecided; d.rows.at < 0 {
 		b.settling = b.settling.Within(p.Planned.bucketsOf(plan.Loading).Union(p.Planned.bucketsOf(plan.Reflagging)).Union(p.Planned.bucketsOf(plan.Deciding)))
 	}
@@ -103,6 +106,18 @@ func (b *bucketDealer) drop(w *worker, lets func(*bucketDeal) bool) {
 }
 
 func (b *bucketDealer) anyDone() bool { return b.done > 0 }
+
+// noteLoss gives the round up if half of the workers have been lost, one after another, before any bucket has taken its new pass.
+// A bucket needs one worker for all of a pass, and each loss slows the others down, so such a round might never end. A smaller one can.
+func (b *bucketDealer) noteLoss() {
+	const leastLosses, atOnce = 4, 4 * time.Second
+	b.lostAt = min(b.lostAt, b.now)
+	passes := &b.progress.Planned.Passes
+	isNew := len(passes[skew.Build].Morsels)+len(passes[skew.Probe].Morsels) > 0 && b.done == 0 && b.rows.counted == 0
+	if isNew && b.lost >= max(len(b.workers)/2, leastLosses) && b.now-b.lostAt > atOnce && !b.isPatient() && !b.stops {
+		b.lasting = b.now * time.Duration(len(b.workers)) / time.Duration(b.lost)
+	}
+}
 
 // isSettled reports whether a round that covers all of its rows needs nothing more of a rank's own work.
 func (b *bucketDealer) isSettled(rank int) bool {

@@ -140,6 +140,7 @@ func (d *Dealer) meet(rank int, id uint64) *worker {
 		if d.lost++; d.lost == hastyLosses {
 			d.tellAll()
 		}
+		d.buckets.noteLoss()
 		w = &worker{rank: rank, successor: true, queue: d.rows.inherit(last)}
 		d.buckets.drop(last, func(*bucketDeal) bool { return true })
 		d.workers[rank] = w
@@ -198,6 +199,7 @@ func (d *Dealer) Deal(now time.Duration, ranks []Presence) map[int]plan.Orders {
 
 func (d *Dealer) orderOf(w *worker) plan.Orders {
 	o := plan.Orders{Keep: w.keep, Quit: w.quits, WindUp: d.windsUp, Settle: d.settles, Stop: d.stops, Successor: w.successor, Slow: d.stops && d.links.spared.Has(w.rank), Hasty: d.lost >= hastyLosses}
+	o.Lasting = d.buckets.lasting
 	for _, t := range w.tasks {
 		if t.isDealt() {
 			o.Deals = append(o.Deals, t.deal)
@@ -273,7 +275,7 @@ func (d *Dealer) isTimeUp() bool {
 // isOver reports whether the round has nothing left that is worth waiting for.
 func (d *Dealer) isOver() bool {
 	hasCounted := d.rows.counted > 0 || d.rows.at < 0 && d.buckets.anyDone()
-	if hasCounted && d.leastLife() <= 0 || d.MaxRows > 0 && d.rows.written > d.MaxRows {
+	if hasCounted && d.leastLife() <= 0 || d.MaxRows > 0 && d.rows.written > d.MaxRows || d.buckets.lasting > 0 {
 		return true
 	}
 	if d.ending == never {
