@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/op/scan/scantest"
 	"lockstep/internal/engine/plan"
@@ -116,6 +117,11 @@ func (f *faults) afterRound(s *lockstep.Saved) (places []int, void []string, _ e
 	case draw < 2 && f.newPlans > 0:
 		f.newPlans--
 		return nil, nil, &control.Failure{Recovery: control.Redo, Reason: byTheTest}
+	case draw == 2 && has(taskOf(s.Plan.Common), plan.Filling) && !s.Plan.Retry && s.Reports[rank] != nil:
+		result := must(lockstep.Decode[plan.Result](s.Reports[rank]))
+		result.Lasting = time.Second
+		s.Reports[rank] = lockstep.Encode(result)
+		f.probes.note("  the pass is given up")
 	case draw >= 8 && s.Plan.Least > 0 && s.Plan.Least < len(slices.DeleteFunc(slices.Clone(s.Reports), func(r []byte) bool { return r == nil })):
 		if report("is closed", nil); draw >= 10 && len(s.Absent) == 0 {
 			s.Absent = []lockstep.Rank{lockstep.Rank(rank)}
@@ -177,7 +183,9 @@ func (f *faults) beforeRound(next *lockstep.Plan) {
 		shrink(&task.Sizes)
 	}
 	if len(task.Work) == 1 && task.Query.Stages[max(task.Work[0].Stage, 0)].Sink.Spool != nil && has(task, plan.Scanning) && task.Query.Sets[flow.Own].Buckets == 0 {
-		inFourWaves(next.Shares)
+		if inFourWaves(next.Shares); task.Query.Stages[0].Sink.Spool.Parts > 1 && f.job.tinyBuffers { // as on slow links
+			task.Query.Stages[0].Sink.Spool.Owners, task.Query.Stages[0].Sink.Spool.Codec = len(next.Shares), parquet.Zstd
+		}
 	}
 	if len(next.Shares) > 1 && oneIn(f.random, 2) { // as in a long round
 		task.LateStart = 200 * time.Millisecond

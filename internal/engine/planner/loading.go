@@ -17,7 +17,7 @@ const (
 	// partLoading is the part of a life that loading a part should take.
 	partLoading = 0.15
 	// A part that takes partRound of a life is joined in one round, and never saved or loaded. That is worth moreParts times as many.
-	partRound, moreParts = 0.6, 3
+	partRound, moreParts = 0.6, 2
 	// Dividing loses the order of the rows, unless a shuffle does so anyway. So staying whole must take spillWorth times as long, or orderWorth for a sorted table.
 	spillWorth = 1.5
 	// A new worker needs this part of its life beyond its loading before it has a first row written.

@@ -32,6 +32,15 @@ func TestAJoinIsDividedOnlyIfLoadingWouldTakeMostOfItsLives(t *testing.T) {
 	}
 }
 
+func TestAFewMorePartsAreMadeIfEachThenTakesOneRound(t *testing.T) {
+	j := onSlowLinks(t, time.Minute, 8)
+	steps, err := j.foresee()
+	must(t, err)
+	if part := steps[len(steps)-1]; part.workSeconds(part.rest(joining)) > part.aim(joining) {
+		t.Errorf("each of %d parts takes %.0f s", j.flow.Step.Spool.Parts, part.workSeconds(part.rest(joining)))
+	}
+}
+
 func TestAJoinIsDividedOnceMostRanksProveSlowToLoad(t *testing.T) {
 	slow := plan.Result{Loading: 270 * time.Second}
 	for n, results := range map[int][]plan.Result{1: {slow, {}, {}, {}}, 3: {slow, slow, {}, slow}} {
@@ -49,6 +58,49 @@ func TestAJoinIsDividedIfNoRoundFitsALifeAndLoadingIsLong(t *testing.T) {
 		p.Phase = probing
 		if early := [...]bool{p.giveUpForTime(), p.giveUpForTime()}; early[0] || early[1] || p.giveUpForTime() != divides {
 			t.Errorf("with lives of %v, after %d overruns the step gives up for %+v", life, p.Overruns, p.GivesUp)
+		}
+	}
+}
+
+func TestPassesAreSmallForAsLongAsWorkersKeepDying(t *testing.T) {
+	h := rehearse(t, 4, 8*plan.GiB, [2]int{1, 8})
+	h.saved.LinkRate = 10e6
+	rowsOf := func(alter func(*answer)) int64 {
+		h.alter = func(_ int, r *answer) { alter(r) }
+		_, err := h.next(t)
+		must(t, err)
+		return h.task().Work[0].Rows
+	}
+	rowsOf(func(r *answer) { r.Lasting = 20 * time.Second })
+	var rows []int64
+	for len(rows) < 6 {
+		dies := len(rows) < 3
+		n := rowsOf(func(r *answer) {
+			if dies {
+				r.Left = plan.Replaced
+			}
+		})
+		if h.plan.Label == "probe" {
+			rows = append(rows, n)
+		}
+	}
+	if all := int64(16e6); rows[0] > all/8 || rows[2] > all/8 || rows[5] < 3*rows[2] {
+		t.Errorf("the passes have %v rows", rows)
+	}
+}
+
+func TestAPartOfASpilledJoinTakesOneRoundAndIsWrittenByOwner(t *testing.T) {
+	for rate, owners := range map[int64]int{78e6: 10, 5e6: 0, 0: 0} {
+		saved := &lockstep.Saved{Ranks: 10, Limits: lockstep.Limits{Memory: 3 * plan.GiB, LinkRate: rate}}
+		j, root := madeUpJoin(saved, inner, [2]int{225, 750})
+		var err error
+		j.Setting.Plan = PlanLookup
+		j.flow, err = flow.New(root, len(j.Tables), j.Setting.room())
+		must(t, err)
+		steps, err := j.foresee()
+		must(t, err)
+		if spill, part := steps[0], steps[len(steps)-1]; spill.spoolOwners() != owners || part.rounds(part.rest(joining)) > 1 {
+			t.Errorf("at %d bytes a second a spool has %d owners, and a part takes %d rounds", rate, spill.spoolOwners(), part.rounds(part.rest(joining)))
 		}
 	}
 }

@@ -258,3 +258,27 @@ func TestARoundEndsAlthoughTwoDealersHaveDealtAsTheyBegan(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARunOfDeathsEndsAPassThatNoBucketHasTaken(t *testing.T) {
+	for name, c := range map[string]struct {
+		deaths  int
+		gap     time.Duration
+		stalled int
+		ends    bool
+	}{"a run": {4, 2 * time.Second, 0, true}, "a few": {3, 3 * time.Second, 0, false}, "at once": {6, tick, 0, false}, "in vain": {6, 2 * time.Second, patientStalls, false}} {
+		w := evenWorld(t, true)
+		w.plan()
+		w.p.Stalled = c.stalled
+		d, present, lasting := NewDealer(w.p, Terms{}), slices.Repeat([]Presence{{Worker: 1}}, w.ranks), time.Duration(0)
+		d.Deal(0, present)
+		for death := range c.deaths {
+			present[death].Worker++
+			if o := d.Deal(time.Duration(1+death)*c.gap, present)[0]; o.Stop {
+				lasting = o.Lasting
+			}
+		}
+		if want := c.gap * time.Duration(w.ranks); d.stops != c.ends || c.ends && lasting != want {
+			t.Errorf("%s: the round has ended: %v, and workers are said to last %v", name, d.stops, lasting)
+		}
+	}
+}
