@@ -28,7 +28,7 @@ const (
 	leastRoomPart = 16
 	// Goroutines take turns at one divider unless each can have leastPartRoom for every slot, since each row group costs its reader a request.
 	leastPartRoom = 512 * plan.KiB
-	// A seal gives each further slot one more row group, for which a reader waits about RequestTime. So it must follow as much work.
+	// RequestTime is about how long a reader waits for a row group. A seal gives each further slot one more, and must follow as much work.
 	RequestTime = 20 * time.Millisecond
 )
 
