@@ -55,8 +55,10 @@ type Asker struct {
 	checked  int           // the last of those
 	now      time.Duration // in ticks
 	watching bool
-	late     map[int]bool
-	copies   map[cause]*tally
+	// late has the ranks that have been since the patience was last doubled, and whether they still are.
+	late      map[int]bool
+	doublings int
+	copies    map[cause]*tally
 }
 
 // New returns the Asker of a round.

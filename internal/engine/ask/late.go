@@ -14,6 +14,9 @@ const (
 	few = 5
 	// Unsure multiplies what it takes to be late while only a minority has been quick, since those may just have less to do.
 	Unsure = 4
+	// An asker that has found more than manyLate ranks late, and more than one in manyOneIn, has met congestion, to which second copies add.
+	// It forgets who they were and doubles its patience, up to mostDoublings times. See journal/four-thousand-ranks.md.
+	manyLate, manyOneIn, mostDoublings = 12, 32, 3
 	// Replies that share a full link can also come one after another. So they get the round's planned time on top, up to longestTurn.
 	longestTurn = 12 * time.Second
 	// Waiting is counted in ticks, and not read from the clock. So an asker that was paused or had no core blames nobody.
@@ -80,7 +83,7 @@ func (q *Request) why() Why {
 	if q.Copied && len(q.servers) == 1 {
 		return Slow
 	}
-	limit := g.took + max(g.spread(), g.Effort, patienceFor(g.open)) + g.asker.Latency()
+	limit := g.took + max(g.spread(), g.Effort, patienceFor(g.open))<<g.asker.doublings + g.asker.Latency()
 	if g.lacking > 0 && q.timeouts == 0 {
 		limit = Unsure*limit + min(g.asker.Planned, longestTurn)
 	}
@@ -91,11 +94,19 @@ func (q *Request) why() Why {
 	if (g.lacking <= 0 || g.linkWorks) && waited >= limit<<q.timeouts {
 		q.timeouts++
 		if g.lacking > 0 && rank != Several { // With so many late, it will be some other request's next server.
-			g.asker.late[rank] = true
+			g.asker.findLate(rank)
 		}
 		return Slow
 	}
 	return ""
+}
+
+// findLate notes that a rank was, so that it is not waited for again.
+func (a *Asker) findLate(rank int) {
+	if a.late[rank] = true; len(a.late) > max(manyLate, a.Ranks()/manyOneIn) && a.doublings < mostDoublings {
+		a.doublings++
+		clear(a.late)
+	}
 }
 
 // watch has a request's wait counted until unwatch, and wake called when it should ask another server.

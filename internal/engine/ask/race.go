@@ -226,10 +226,12 @@ func (q *Request) answeredBy(n int, others []int) {
 	defer a.mu.Unlock()
 	for _, other := range others {
 		if rank := q.servers[other].rank; other < n && rank != Several {
-			a.late[rank] = true
+			a.findLate(rank)
 		}
 	}
-	delete(a.late, s.rank)
+	if a.late[s.rank] {
+		a.late[s.rank] = false
+	}
 	q.byPeer = s.rank != a.Rank()
 	if !q.exhausted {
 		q.from = n
