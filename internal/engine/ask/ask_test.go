@@ -276,3 +276,25 @@ func TestGraceIsForASlowRankAndNotForAMissingOne(t *testing.T) {
 		})
 	}
 }
+
+func TestCongestionSoonCostsNoSecondCopiesAndASilentRankStillGetsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ranks, waves, lateInEach = 200, 25, 4
+		n := &network{takes: make([]time.Duration, ranks)}
+		a, copies := New(n), 0
+		for wave := range waves {
+			copy(n.takes, slices.Repeat([]time.Duration{tick}, ranks))
+			for i := range lateInEach {
+				n.takes[2*(wave*lateInEach+i)] = 3 * Patience
+			}
+			n.askAll(t, a)
+		}
+		for _, c := range a.Copies() {
+			copies += c.Asked
+		}
+		n.takes[0] = never
+		if winner, took := n.askAll(t, a); copies > 8*manyLate || winner != 1 || took > 5*Patience {
+			t.Errorf("congestion cost %d second copies, and rank %d answered for a silent one after %v", copies, winner, took)
+		}
+	})
+}
