@@ -76,7 +76,8 @@ func (c *Config) needsRows() bool { return c.Plan.Pairs || c.Plan.Condition != n
 type Lookup struct {
 	Config
 	ctx     context.Context // of the round
-	rangeOf []int32         // by bucket: an index into the layout's ranges
+	began   time.Time
+	rangeOf []int32 // by bucket: an index into the layout's ranges
 	link    int
 	// flags says that some of the set's buckets are undecided.
 	flags bool
@@ -116,7 +117,7 @@ func New(ctx context.Context, c Config) *Lookup {
 	const smallestPage, mostMessages = 4 * plan.KiB, 4
 	layout := c.Buckets.Layout
 	l := &Lookup{
-		Config: c, ctx: ctx, answerers: make(chan *answerer, c.Answerers),
+		Config: c, ctx: ctx, began: time.Now(), answerers: make(chan *answerer, c.Answerers),
 		page: min(max(2*c.Sizes.Pending/len(layout.Ranges), smallestPage), mostMessages*c.Sizes.Message),
 	}
 	l.batch, l.parts.made = c.newAnswers(), map[split.BucketSpan][]byte{}
@@ -186,14 +187,15 @@ func (w *wave) record() Wave {
 }
 
 // The first wave comes while the last owners are still filling. Their second servers would each have to ask every
-// maker, so the more ranks there are, the longer it pays to wait. See journal/the-tail-of-a-thousand.md.
+// maker, so the more ranks there are, the longer it pays to wait. And an owner that has been
+// filling for seconds is not late for half a second more. See journal/the-tail-of-a-thousand.md.
 const gracePerRank = 2 * time.Millisecond
 
 // siblings begins a group of so many requests to the owners.
 func (l *Lookup) siblings(work string, requests int) *ask.Group {
 	g := l.Asker.Group(work, requests)
 	if l.waves == 0 && l.Buckets.Filling != nil {
-		g.Grace = gracePerRank * time.Duration(l.Asker.Ranks())
+		g.Grace = max(gracePerRank*time.Duration(l.Asker.Ranks()), time.Since(l.began)/2)
 	}
 	return g
 }
