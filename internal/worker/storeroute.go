@@ -79,7 +79,8 @@ func (w *worker) runStoreRoute(ctx context.Context) {
 func (r *Round) Latency() time.Duration { return r.w.latency() }
 
 func (w *worker) latency() time.Duration {
-	if w.settings.Exchange == control.ViaStore {
+	// A rank whose own frames take links cannot tell that their corners pass them on through the store.
+	if r := w.round.Load(); w.settings.Exchange == control.ViaStore || r != nil && r.ViaStore {
 		return storeroute.RoundTrip(w.settings.Ranks)
 	}
 	return w.stored.Latency(w.exchange.Far)

@@ -73,6 +73,7 @@ func (m *Machine) start(r wire.Rank) *control.Start {
 	start := &control.Start{
 		Attempt: m.log.Attempt, Opener: m.log.OpenerOf(m.log.Attempt), Common: m.log.Plan.Common, Share: m.shareOf(r), MayClose: m.mayClose(), FirstFile: m.attempt.nextFiles[r],
 		Replay: m.attempt.checkpoints[r] != nil, Replaced: m.ranks[r].lostWorker, AfterLoss: m.attempt.loss.reason != "", Milestone: m.commonMilestone(r),
+		ViaStore: m.log.Plan.Exchange == string(control.ViaStore),
 	}
 	if m.gathered {
 		start.Age = m.headStart()

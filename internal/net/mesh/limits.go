@@ -48,7 +48,7 @@ const (
 	strandedAfter = time.Second // a link has gone silent. By then the coordinator has said if its other end is dead
 	// The store is taken to make an all-to-all leastSlowdown times as long, and storeSlowdown times more for each
 	// second of its round trip, since a join makes two of those while its links would exchange for a few seconds.
-	leastSlowdown, storeSlowdown = 3, 0.4
+	leastSlowdown, storeSlowdown = 2.5, 0.5
 	weakShare                    = 64       // a rank may use 1/weakShare of its link on weak routes
 	leastBurst                   = 16 << 10 // or so many bytes a second
 	lightRequest                 = 64       // bytes

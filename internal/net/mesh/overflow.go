@@ -80,7 +80,7 @@ func newOverflow(c *clock, r *roster, routes *routeTable, config Config) *overfl
 	if config.RequireDirect {
 		o.store = nil
 	}
-	o.allowance, o.timer = o.burst(), newTimer(o.review)
+	o.allowance, o.timer, routes.Capacity = o.burst(), newTimer(o.review), &o.capacity
 	return o
 }
 
@@ -311,7 +311,7 @@ func (o *overflow) publish() {
 	for r := range o.roster.Ranks {
 		p := o.roster.peers[r]
 		isLinked := r == o.roster.self.Rank || p != nil && o.routes.direct(p) != nil // by a shortcut too
-		using[r] = !isLinked && taken[o.roster.peers[o.routes.Next(r)].index]
+		using[r] = !isLinked && taken[o.roster.peers[o.routes.NextFor(wire.Request, r)].index]
 	}
 	if !slices.Equal(using, o.using) {
 		o.using = using

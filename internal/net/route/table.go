@@ -9,6 +9,9 @@ import (
 // Table is one rank's routing table.
 type Table struct {
 	Topology
+	// Capacity, if not nil, chooses the corners of calls. A stream keeps to one, since its frames must keep their order.
+	Capacity *Capacity
+
 	self       wire.Rank
 	neighbours []wire.Rank // in order of rank
 	entries    []entry     // by rank
@@ -128,10 +131,14 @@ func (t *Table) Next(to wire.Rank) wire.Rank { return t.first(Row, to) }
 // NextFor is Next for a kind of frame. What answers a call goes along the column first, and so back by the request's corner.
 // Requests that came in one write are then answered in one, and a call depends on one corner.
 func (t *Table) NextFor(kind wire.Kind, to wire.Rank) wire.Rank {
+	axis := Row
 	if kind == wire.Reply || kind == wire.Unknown {
-		return t.first(Column, to)
+		axis = Column
 	}
-	return t.Next(to)
+	if t.Capacity != nil && kind.IsOfCall() {
+		axis = t.Capacity.Lighter(t.self, to, axis)
+	}
+	return t.first(axis, to)
 }
 
 func (t *Table) first(axis Axis, to wire.Rank) wire.Rank {
