@@ -263,7 +263,7 @@ func (s *Server) StandIn(ctx context.Context, buckets split.BucketSpan) error {
 
 // crowdWait is how long a second copy may be put off for there being so many ranks.
 func (s *Server) crowdWait() time.Duration {
-	const manyRanks, waitPerRank = 64, 10 * time.Millisecond
+	const manyRanks, waitPerRank = 16, 10 * time.Millisecond
 	return waitPerRank * time.Duration(max(s.Layout.Ranks-manyRanks, 0))
 }
 

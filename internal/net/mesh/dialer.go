@@ -346,8 +346,11 @@ func (d *dialer) spray(p *peer, plan punch.Plan) {
 // guess is the cone's part. It tries ports on p's gateway, a batch at a time. The
 // address is the roster's, which the rendezvous saw for itself.
 func (d *dialer) guess(p *peer, plan punch.Plan) {
-	e := d.effort(p)
-	for len(e.candidates) > 0 && !d.schedule.postpone(p, e.candidates[0].since+guessTimeout) {
+	e, timeout, atOnce := d.effort(p), guessTimeout, guessesAtOnce
+	if e.opened >= quickGuesses {
+		timeout, atOnce = patientGuess*timeout, patientGuess/2*atOnce
+	}
+	for len(e.candidates) > 0 && !d.schedule.postpone(p, e.candidates[0].since+timeout) {
 		if !d.expire(e.candidates[0]) {
 			return
 		}
@@ -355,12 +358,12 @@ func (d *dialer) guess(p *peer, plan punch.Plan) {
 	if d.now >= e.guessUntil || d.schedule.postpone(p, e.dialAt) {
 		return
 	}
-	for len(e.candidates) < guessesAtOnce && e.opened < e.guessLimit && d.pacer.reserveDial(p) {
+	for len(e.candidates) < atOnce && e.opened < e.guessLimit && d.pacer.reserveDial(p) {
 		// A port that cannot be dialled already has a link.
 		_ = d.dial(p, d.port.current.number, punch.Guessed(plan.Target, e.opened), 0, plan.Client)
 		e.opened++
 	}
-	d.schedule.wakeAt(p, d.now+guessTimeout)
+	d.schedule.wakeAt(p, d.now+timeout)
 }
 
 func (d *dialer) dial(p *peer, port uint16, to netip.AddrPort, ttl int, client bool) error {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/net/heal"
+	"lockstep/internal/net/punch"
 	"lockstep/internal/net/relay"
 )
 
@@ -32,6 +33,9 @@ const (
 	sprayTime     = 4 * time.Second
 	guessesAtOnce = 64
 	guessTimeout  = 40 * time.Millisecond // the least that a guess waits for its answer
+	// Most pairs are joined within quickGuesses. The others' answers are likely to be queued behind rows,
+	// so later guesses wait patientGuess times as long, and half as many times more are open.
+	quickGuesses, patientGuess = punch.Sprayed, 8
 
 	// Falling back. A fallback that is due waits while the worker is busy with
 	// other links, but not for longer than its limit.
