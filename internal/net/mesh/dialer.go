@@ -348,7 +348,8 @@ func (d *dialer) spray(p *peer, plan punch.Plan) {
 func (d *dialer) guess(p *peer, plan punch.Plan) {
 	e, timeout, atOnce := d.effort(p), guessTimeout, guessesAtOnce
 	if e.opened >= quickGuesses {
-		timeout, atOnce = patientGuess*timeout, patientGuess/2*atOnce
+		const forOthers = 128 // descriptors, which the store needs too
+		timeout, atOnce = patientGuess*timeout, max(atOnce, min(patientGuess/2*atOnce, len(e.candidates)+d.links.spareSockets()-forOthers))
 	}
 	for len(e.candidates) > 0 && !d.schedule.postpone(p, e.candidates[0].since+timeout) {
 		if !d.expire(e.candidates[0]) {
