@@ -27,6 +27,7 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	worst := worstOf(results)
 	p.Overruns = 0
 	p.job.Bulky = p.job.Bulky || slices.ContainsFunc(seals, func(s schedule.Seal) bool { return s.Bulky })
+	p.noteSlow(results)
 	switch {
 	case p.Phase == sampling:
 		p.takeSample(worst.Sample)
@@ -46,7 +47,7 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	if p.joins() && (worst.Refused || worst.Left == plan.NoRoom) {
 		t.shortage = p.shrinkWaves(worst.Overflow.Set, worst.Refused)
 	}
-	aim, isTimed, before, scanned := p.aim(p.Phase), p.Progress.Planned.HasNewRows(), p.Progress.Done(), p.Progress.Planned.ScannedRows()
+	aim, isTimed, before, scanned := p.aimed(), p.Progress.Planned.HasNewRows(), p.Progress.Done(), p.Progress.Planned.ScannedRows()
 	if t.Taken, err = p.Progress.Take(seals); errors.Is(err, schedule.ErrContents) && !p.Mismatched {
 		p.Mismatched = true
 		return taken{anew: true, mismatch: err}, nil
@@ -65,6 +66,18 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 		p.Estimates.Grids = nil // Grids has all that is still needed of them.
 	}
 	return t, nil
+}
+
+func (p *step) noteSlow(results []plan.Result) {
+	if !p.hasDealer() {
+		return
+	}
+	p.job.Slow = nil
+	for rank, r := range results {
+		if r.Slow {
+			p.job.Slow.Add(rank)
+		}
+	}
 }
 
 // takeOverflow answers a round in which a rank was denied memory for its sets. The step is given up, unless they

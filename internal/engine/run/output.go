@@ -34,6 +34,10 @@ type output struct {
 	// bulky is set by a row of over portable bytes, unless that is zero.
 	portable int
 	bulky    atomic.Bool
+	// sealing has the seals between morsels that may not be durable yet.
+	sealing []<-chan error
+	// ended counts the files that haste has ended.
+	ended int
 }
 
 // newOutput begins that of the work at some place. It must be closed.
@@ -77,8 +81,11 @@ func (o *output) count(b op.Batch) {
 	}
 }
 
-// sealIfCheap is for the time between two morsels. An error comes again with the last seal.
-func (o *output) sealIfCheap(note plan.Seal) {
+// mostEnded bounds the small files of one output, which each of its seals names.
+const mostEnded = 8
+
+// sealIfCheap is for the time between two morsels. With haste it may end a file for that, a few times. An error comes again with the last seal.
+func (o *output) sealIfCheap(note plan.Seal, haste bool) {
 	switch sink := o.files.(type) {
 	case *spool.Sink:
 		if sink.CanSeal() {
@@ -88,7 +95,26 @@ func (o *output) sealIfCheap(note plan.Seal) {
 		}
 	case *write.Sink:
 		if note.Made, note.Written = o.made.Load(), sink.Rows(); sink.CanSeal() {
-			sink.Seal(encode(note))
+			o.sealing = append(o.sealing, sink.Seal(encode(note)))
+		} else if haste && o.ended < mostEnded && len(o.stage.Sink.Write.PartitionBy) == 0 {
+			o.ended++
+			o.sealing = append(o.sealing, sink.Seal(encode(note)))
+		}
+	}
+}
+
+// awaitLink returns once the link has few enough parts to send. More would keep it no busier, and be lost if the worker's life ends.
+func (o *output) awaitLink(ctx context.Context) {
+	const leastPart, seconds = 5 * plan.MiB, 2
+	rate := o.rankRound.round.LinkRate()
+	for rate > 0 && len(o.sealing) >= max(int(seconds*rate/leastPart), 2) {
+		select {
+		case err := <-o.sealing[0]:
+			if o.sealing = o.sealing[1:]; err != nil { // The last seal has it too.
+				return
+			}
+		case <-ctx.Done():
+			return
 		}
 	}
 }

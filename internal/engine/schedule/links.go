@@ -1,0 +1,108 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"lockstep/internal/engine/plan"
+)
+
+// Every wave waits for every owner, so a slow link holds up all ranks even if others write its rows. Askers pass over a few
+// such owners by themselves, since most answer sooner. If many are slow, the round is ended, and the next has them Away.
+// See journal/slow-links.md.
+
+const (
+	// A link is slow if it has under slowRate of the best.
+	slowRate = 0.25
+	// An owner's keys and answers take ownersPart of the time that its link would need for all of its share.
+	ownersPart = 0.7
+	// Askers pass over one owner in passedOver at little cost.
+	passedOver = 5
+	// regrouping is what it takes to end a round and to load the buckets anew.
+	regrouping = 1500 * time.Millisecond
+)
+
+// links is what the Dealer makes of the workers' rates.
+type links struct {
+	at time.Duration
+	// spared has the ranks without which a round would be much sooner. They have been slow for some time.
+	spared  plan.Ranges
+	slowFor time.Duration
+	// A round takes so many times as long as on the best links, with those ranks and without them.
+	with, without float64
+}
+
+// steadyFor is how long a link must be slow. Where all share a bottleneck, any may have a slow connection for a while.
+func (d *Dealer) steadyFor() time.Duration {
+	const least, most = 400 * time.Millisecond, 5 * time.Second // The first has a second heartbeat.
+	return min(max(d.Takes/5, least), most)
+}
+
+func (d *Dealer) isSlow(w *worker) bool { return w.slowFor >= d.steadyFor() }
+
+func (d *Dealer) reviewLinks() {
+	live := slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool { return !w.isLive() })
+	slices.SortFunc(live, func(a, b *worker) int { return cmp.Compare(b.rate, a.rate) })
+	l, passed := &d.links, d.now-d.links.at
+	*l = links{at: d.now, without: math.Inf(1)}
+	var slow []*worker
+	for _, w := range live {
+		if w.rate == 0 || w.rate >= slowRate*live[0].rate {
+			w.slowFor = 0
+		} else if w.Busy {
+			w.slowFor += passed
+		} else if !d.regroups && !d.Slow.Has(w.rank) { // A link that is mostly idle holds nothing up.
+			w.slowFor = max(w.slowFor-passed, 0)
+		}
+		if d.isSlow(w) {
+			slow = append(slow, w)
+		}
+	}
+	if len(slow) <= len(live)/passedOver {
+		return
+	}
+	// The fastest so many would have all rows, and the last of them an even part of the keys. A slow link takes longer to gauge than a sound one.
+	all, best, sum, kept := float64(len(live)), live[0].rate, 0.0, 0
+	for i, w := range live {
+		sum += w.rate
+		if takes := all * best * max(1/sum, ownersPart/float64(i+1)/w.rate); takes < l.without {
+			l.without, kept = takes, i+1
+		}
+	}
+	pacer := slow[len(slow)-1-len(live)/passedOver]
+	if l.with, l.slowFor = ownersPart*best/pacer.rate, pacer.slowFor; isClearlyLess(l.without, l.with) {
+		for _, w := range live[kept:] {
+			l.spared = append(l.spared, plan.Range{From: w.rank, To: w.rank + 1})
+		}
+		l.spared = plan.Ranges(nil).Union(l.spared)
+	}
+}
+
+// shouldRegroup reports whether the rest of the round would be done sooner by another. One that was planned for slow links runs its course.
+func (d *Dealer) shouldRegroup() bool {
+	if len(d.links.spared) == 0 || len(d.Slow) > 0 || d.isPatient() {
+		return false
+	}
+	l, again := &d.links, d.Takes.Seconds()
+	before := (d.now - l.slowFor).Seconds()
+	if d.rows.counted == 0 && before > again+regrouping.Seconds() { // It was overdue anyway, so the sound links are not what sets its pace.
+		return false
+	}
+	left := max(again-before, again/4)
+	if d.rows.counted > 0 {
+		again *= 1 - float64(d.rows.counted)/float64(d.rows.rows)
+		left = again
+	}
+	return again*l.without+regrouping.Seconds() < left*l.with-l.slowFor.Seconds() // What they have done meanwhile may not be sealed yet.
+}
+
+// canRegroup reports whether the sound workers have sealed what they had written, and the owners have saved the flags for that.
+func (d *Dealer) canRegroup() bool {
+	waited := d.now - d.ending - d.latency
+	return waited > 3*longWait || !slices.ContainsFunc(d.workers, func(w *worker) bool {
+		writes := len(w.tasks) > 0 && !d.links.spared.Has(w.rank)
+		return w.isLive() && (writes || d.rows.counted > 0 && waited < longWait && len(d.buckets.lots[w.rank].unsettled) > 0)
+	})
+}
