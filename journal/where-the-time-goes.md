@@ -81,3 +81,18 @@ Nobody is slow or late. The plan sends 21 GB from each worker for 16, and stops 
 ## After the first changes
 
 **The question, written before the machines were borrowed.** Does the job now end in one round, with no worker replaced? And do [shortcuts](one-hop.md), which would save 139 GB, hold on 1,000 workers in real time?
+
+The answer was no, twice. These were 64 machines of 8 cores that carried 9.5 GB/s, so a worker had about a third of the 200 Mbit/s that it was told. The store's metadata had a machine of its own. Neither run was verified.
+
+**On the grid it took 161 s, where the limit was 79.** At 60 s, 27% of the rows were done, although 850 GB had moved. A full network makes everything late, and we answered that with second copies.
+
+| Beyond the least | | Since then |
+|---|--:|---|
+| Each worker's buckets, 40 MB in one request, were sent about three times. It is a worker's first large write, so nothing had taught it that the store was slow | 88 GB | It is not hedged until the worker is through with its rows, since nobody waits for it before |
+| 873,000 requests went to second servers, which loaded buckets for them, and reads were hedged | About 130 GB | Askers double their patience when many ranks are late |
+| The round's clock. What had been read ahead was dropped at 60 s, and read again | About 150 GB | |
+
+**The price of the minute** was about 30 s here: those bytes, and 31 s in which the network ran at half of its rate. It bounds what a killed submitter loses. Eleven workers were still replaced for a part that got an error.
+
+**With shortcuts, no row of the larger table was done after 116 s,** when we stopped it. From 28 s on, the rendezvous had 17,000 messages a second, pairs turned to the store, and the cores were 80% idle.
+The machines' virtual network cards dropped 1 to 5% of all packets that they were ever given, so they may have begun it. But it did not recover.

@@ -65,6 +65,12 @@ func WithPatience(ctx context.Context, patience time.Duration) context.Context {
 	return request.WithPatience(ctx, patience)
 }
 
+// WithLeisure returns a context for requests that nobody waits for until a channel is closed. Until then, one that is
+// slow is not hedged, since its copy would only take the link from those that are waited for. A nil channel counts as closed.
+func WithLeisure(ctx context.Context, until <-chan struct{}) context.Context {
+	return request.WithLeisure(ctx, until)
+}
+
 // WithSharedLink returns a context whose requests know that other traffic shares their link. moved counts its bytes.
 // A transfer is then not hedged for the time that those take, if [Limits] has the link's rate.
 func WithSharedLink(ctx context.Context, moved func() int64) context.Context {

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
+	"lockstep/store"
 )
 
 // A holder does all the round's work for some buckets of the step's own set: the rank's own, or a second copy that it was dealt.
@@ -92,7 +93,7 @@ func (h *holder) do(ctx context.Context) error {
 		}
 		err := h.buckets.Filled(ctx)
 		if err == nil {
-			err = h.save(ctx, func() bool {
+			err = h.save(store.WithLeisure(ctx, h.scanned), func() bool {
 				<-built
 				return fits
 			})

@@ -64,6 +64,8 @@ type rankRound struct {
 	newcomer bool
 
 	orders *orders
+	// scanned is closed once its own rows are encoded, or given up. It is nil if it has none.
+	scanned chan struct{}
 	// sink is held while an output takes rows, since the plan has memory for one.
 	sink sync.Mutex
 

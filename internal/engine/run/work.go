@@ -27,7 +27,7 @@ func (s *rankRound) work(ctx context.Context) error {
 	scan := s.find(plan.Scanning)
 	var rows *batch
 	if scan >= 0 && !s.round.Replaying() {
-		rows = s.ownBatch(all, scan)
+		rows, s.scanned = s.ownBatch(all, scan), make(chan struct{})
 	}
 	s.fetched, s.fetcher = s.fetcher.Start(), nil
 	if s.round.ServeConfined(s.asker.Serve); s.round.Replaying() {
@@ -55,7 +55,8 @@ func (s *rankRound) work(ctx context.Context) error {
 	own(func() error { return s.ownBuckets().do(all) })
 	if rows != nil {
 		own(func() error {
-			if err := rows.run(); err != nil {
+			err := rows.run()
+			if close(s.scanned); err != nil {
 				return err
 			}
 			running.Go(func() error { return s.takeMorsels(all, running, scan) })

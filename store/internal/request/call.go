@@ -312,7 +312,7 @@ func (r *race[T]) review(ctx context.Context) {
 	if best.Bytes == size && r.Kind.running.Load() == 1 {
 		size /= idleDiscount
 	}
-	if best.lag >= r.Kind.threshold(size) && len(r.tries) < MostTries && r.stalled < mostStalled && !r.isOutOfTime() && r.Kind.takeTokens() {
+	if best.lag >= r.Kind.threshold(size) && len(r.tries) < MostTries && r.stalled < mostStalled && !r.isOutOfTime() && !isAtLeisure(ctx) && r.Kind.takeTokens() {
 		r.Kind.client.CloseIdleConnections() // If a NAT has dropped this connection, it has dropped them too.
 		r.enter(ctx, 0)
 	}

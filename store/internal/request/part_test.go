@@ -213,3 +213,21 @@ func TestOnlyALinkInABurstTakesMorePartsThanItHasLanes(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriteAtLeisureIsHedgedOnlyOnceItIsWaitedFor(t *testing.T) {
+	for waitedAfter, want := range map[time.Duration]struct {
+		tries int64
+		most  time.Duration
+	}{time.Hour: {1, 21 * time.Second}, 5 * time.Second: {2, 6 * time.Second}} {
+		onUplink(t, func(l *uplink) {
+			waited, start := make(chan struct{}), time.Now()
+			defer time.AfterFunc(waitedAfter, func() { close(waited) }).Stop()
+			c := WithoutValue(l.client.Uploading, inOrder(buffering(20*time.Second), buffering(usualWait)))
+			c.Size = LargestPart
+			_, err := c.Run(WithLeisure(l.Context(), waited))
+			if tries, took := l.client.Writes.Load(), time.Since(start); err != nil || tries != want.tries || took > want.most || took < 5*time.Second {
+				l.Errorf("waited for after %s, it took %s and %d tries, with error %v", waitedAfter, took, tries, err)
+			}
+		})
+	}
+}

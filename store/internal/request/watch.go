@@ -24,6 +24,23 @@ func WithSharedLink(ctx context.Context, moved func() int64) context.Context {
 	return context.WithValue(ctx, linkKey{}, moved)
 }
 
+type leisureKey struct{}
+
+// WithLeisure implements store.WithLeisure, which documents it.
+func WithLeisure(ctx context.Context, until <-chan struct{}) context.Context {
+	return context.WithValue(ctx, leisureKey{}, until)
+}
+
+func isAtLeisure(ctx context.Context) bool {
+	until, _ := ctx.Value(leisureKey{}).(<-chan struct{})
+	select {
+	case <-until:
+		return false
+	default:
+		return until != nil
+	}
+}
+
 // A Watch follows the progress of one try, and cuts it off after a long silence.
 //
 // Its measure is the try's lag: how far it has fallen behind its kind's pace.
@@ -63,7 +80,7 @@ func (w *Watch) start(ctx context.Context) bool {
 // cutWhenSilent goes by what the kind has learned by then. When a store becomes busy,
 // all the tries that show it have begun before the first of them is answered.
 func (w *Watch) cutWhenSilent(ctx context.Context) {
-	for left := w.kind.leastSilence; left > 0; left = w.timeout() - w.Progress().silence {
+	for left := w.kind.leastSilence; left > 0; left = w.timeout(ctx) - w.Progress().silence {
 		if Sleep(ctx, left) != nil {
 			return
 		}
@@ -72,9 +89,11 @@ func (w *Watch) cutWhenSilent(ctx context.Context) {
 }
 
 // timeout is the silence that ends the try.
-func (w *Watch) timeout() time.Duration {
+func (w *Watch) timeout(ctx context.Context) time.Duration {
 	if w.kind == w.kind.client.UploadingAlone && w.Progress().Bytes >= w.size {
 		return lastChance
+	} else if isAtLeisure(ctx) {
+		return LongestSilence
 	}
 	return w.kind.timeout(w.cuts)
 }
