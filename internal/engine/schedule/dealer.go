@@ -120,9 +120,6 @@ func NewDealer(p *Progress, t Terms) *Dealer {
 	return d
 }
 
-// dealCost returns the seconds that dealt rows take however few they are.
-func (d *Dealer) dealCost() float64 { return (dealLatency + d.latency).Seconds() }
-
 // newID names a deal.
 func (d *Dealer) newID() uint64 {
 	d.lastID++

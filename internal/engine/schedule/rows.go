@@ -23,11 +23,19 @@ type rowDealer struct {
 	rows, counted, written int64
 	// seals counts those of workers' own morsels, and sealedWeight and sealedTime are their sums.
 	seals, sealedWeight, sealedTime float64
-	// A worker's last seal is often quick, since its parts go up side by side. Those so far took lastTime, for lastDue at their workers' paces.
-	lastTime, lastDue float64
+	// usual has the pace of each morsel by its number in a share. The first waits for the whole pipeline, and the last is often uploaded beside the one before.
+	usual []mean
+	// miss is by how much seals have come sooner or later than that would have it, and delay how long deals took beyond their rows.
+	miss, delay mean
 	// won counts the deals that were sealed.
 	won int
 }
+
+// A mean is of values that have weights.
+type mean struct{ sum, weight float64 }
+
+func (m *mean) add(value, weight float64) { m.sum, m.weight = m.sum+value*weight, m.weight+weight }
+func (m *mean) get() float64              { return m.sum / max(m.weight, 1) }
 
 // A share is a range of positions, cut wherever any task has begun or ended.
 type share struct {
@@ -70,8 +78,9 @@ type queue struct {
 	// keep and quits are as in a plan.Orders.
 	keep  int
 	quits bool
-	// It has sealed so much weight in so many busy seconds, and has been at its first task since some time into the round.
+	// It has sealed so much weight in so many busy seconds, where others took the usual ones. It has been at its first task since some time into the round.
 	sealed, busy float64
+	usual        float64
 	since        time.Duration
 	// These are estimates: its seconds for each weight, when it will be through, and how many more tasks it should be given.
 	pace, free float64
@@ -104,6 +113,22 @@ func (r *rowDealer) areCovered() bool { return r.counted == r.rows }
 // sealTime returns how long a worker goes from one seal to the next.
 func (r *rowDealer) sealTime() time.Duration {
 	return time.Duration(r.sealedTime / max(r.seals, 1) * float64(time.Second))
+}
+
+// dealCost returns the seconds that dealt rows take however few they are.
+func (r *rowDealer) dealCost() float64 {
+	return max((dealLatency + r.latency).Seconds(), r.delay.get())
+}
+
+// margin returns the seconds by which a worker may be off an estimate for no reason of its own.
+func (r *rowDealer) margin() float64 { return leastGain.Seconds() + r.miss.get() }
+
+// usualTime returns the seconds that others took for a morsel like one of a worker's own, or zero if none has sealed any.
+func (r *rowDealer) usualTime(t *task) float64 {
+	if t.isDealt() || len(r.usual) == 0 {
+		return 0
+	}
+	return r.weightOf(t) * r.usual[min(t.number, len(r.usual)-1)].get()
 }
 
 // cut makes a position the edge of a slice, and returns the place of the one that begins there.
@@ -168,24 +193,16 @@ func (r *rowDealer) sealed(w *worker, seal *Seal) {
 	s.seals = append(s.seals, seal)
 	r.recount(seal.Share)
 
-	weight, own := 0.0, false
+	var done []*task
 	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool {
 		has := t.share == seal.Share && seal.Units.Covers(plan.RangesOf(t.Span))
 		if has {
-			if weight, own = weight+r.weightOf(t), !t.isDealt(); !own {
-				r.won++
-			}
+			done = append(done, t)
 		}
 		return has
 	})
-	if took := (r.now - w.since).Seconds(); weight > 0 {
-		if own && w.sealed > 0 && !slices.ContainsFunc(w.tasks, func(t *task) bool { return !t.isDealt() }) {
-			r.lastTime, r.lastDue = r.lastTime+took, r.lastDue+weight*w.busy/w.sealed
-		}
-		if w.sealed, w.busy, w.since = w.sealed+weight, w.busy+took, r.now; own {
-			r.seals, r.sealedWeight, r.sealedTime = r.seals+1, r.sealedWeight+weight, r.sealedTime+took
-		}
-	}
+	own := len(done) > 0 && !done[0].isDealt()
+	r.time(w, done)
 	if s.dealt = s.dealt || !own; !s.dealt {
 		return
 	}
@@ -202,10 +219,45 @@ func (r *rowDealer) sealed(w *worker, seal *Seal) {
 	}
 }
 
+// time notes how long a worker took for the tasks that it has just sealed.
+func (r *rowDealer) time(w *worker, done []*task) {
+	took, weight, foreseen := (r.now - w.since).Seconds(), 0.0, 0.0
+	for _, t := range done {
+		weight, foreseen = weight+r.weightOf(t), foreseen+r.usualTime(t)*w.slowness()
+	}
+	switch {
+	case weight == 0:
+		return
+	case done[0].isDealt():
+		r.won++
+		r.delay.add(max(took-weight*w.pace, 0), 1)
+	default:
+		if done[0].number < len(r.usual) {
+			r.miss.add(min(math.Abs(took-foreseen), foreseen), 1)
+		}
+		r.seals, r.sealedWeight, r.sealedTime = r.seals+1, r.sealedWeight+weight, r.sealedTime+took
+		for _, t := range done {
+			r.usual = append(r.usual, make([]mean, max(t.number+1-len(r.usual), 0))...)
+			r.usual[t.number].add(took/weight, r.weightOf(t))
+			w.usual += r.usualTime(t)
+		}
+	}
+	w.sealed, w.busy, w.since = w.sealed+weight, w.busy+took, r.now
+}
+
+// slowness returns how many times as long as others it has taken.
+func (q *queue) slowness() float64 {
+	if q.usual == 0 {
+		return 1
+	}
+	return q.busy / q.usual
+}
+
 // drop takes some tasks from a worker.
 func (r *rowDealer) drop(w *worker, lets func(*task) bool) {
 	if len(w.tasks) > 0 && lets(w.tasks[0]) { // It may have been about to seal that, but was no quicker.
-		if spent, step := (r.now - w.since).Seconds(), r.step(w); spent*w.sealed > step*w.busy || w.sealed == 0 && spent > step*w.pace/2 {
+		_, step := r.step(w)
+		if spent := (r.now - w.since).Seconds(); spent*w.sealed > step*w.busy || w.sealed == 0 && spent > step*w.pace/2 {
 			w.sealed, w.busy = w.sealed+step/2, w.busy+spent
 		}
 		w.since = r.now
@@ -259,18 +311,18 @@ type outlook struct {
 // A worker that takes slowest times as long as is typical gets only work that does not hold the round up.
 const slowest = 3
 
-// step returns the weight that a worker's next seal will have.
-func (r *rowDealer) step(w *worker) (weight float64) {
+// step returns how many tasks a worker's next seal will have, and their weight.
+func (r *rowDealer) step(w *worker) (tasks int, weight float64) {
 	for _, t := range w.tasks {
 		more := r.weightOf(t)
-		if weight > 0 && (t.isDealt() || weight+more/2 > r.sealedWeight/max(r.seals, 1)) {
+		if tasks > 0 && (t.isDealt() || weight+more/2 > r.sealedWeight/max(r.seals, 1)) {
 			break
 		}
-		if weight += more; t.isDealt() {
+		if tasks, weight = tasks+1, weight+more; t.isDealt() {
 			break
 		}
 	}
-	return weight
+	return tasks, weight
 }
 
 // typicalPace returns the pace at which the live workers have sealed, or else all earlier ones, and the mean rate of the links of those.
@@ -293,28 +345,33 @@ func (r *rowDealer) foresee(w *worker, typical, itsRate float64) (seals int) {
 	if w.pace, w.free = typical, 0; w.sealed > 0 {
 		w.pace = w.busy / w.sealed
 	}
+	slowness := w.slowness()
 	if r.isSlow(w) {
-		w.pace = max(w.pace, typical*itsRate/w.rate)
+		w.pace, slowness = max(w.pace, typical*itsRate/w.rate), max(slowness, itsRate/w.rate)
 	}
 	if len(w.tasks) == 0 {
 		return 0
 	}
-	step, spent := r.step(w), (r.now - w.since).Seconds()
-	due := step * w.pace
-	if last := r.shares[w.tasks[0].share].slices; w.tasks[0].isDealt() {
-		due += r.dealCost()
-	} else if r.lastDue > 0 && w.sealed > 0 && step >= weightOf(r.shares[w.tasks[0].share].of(split.Span{From: w.tasks[0].From, To: last[len(last)-1].To})) {
-		due *= min(r.lastTime/r.lastDue, 1)
+	takes := func(t *task) float64 { return cmp.Or(r.usualTime(t)*slowness, r.weightOf(t)*w.pace) }
+	next, step := r.step(w)
+	spent, due, usual := (r.now - w.since).Seconds(), 0.0, 0.0
+	for _, t := range w.tasks[:next] {
+		if due, usual = due+takes(t), usual+r.usualTime(t); t.isDealt() {
+			due += r.dealCost()
+		}
 	}
-	if w.pace, seals = max(w.pace, (w.busy+spent)/(w.sealed+step)), 1; spent > due+leastGain.Seconds() {
+	if w.pace, seals = max(w.pace, (w.busy+spent)/(w.sealed+step)), 1; spent > due+r.margin() {
 		seals = math.MaxInt32 // It should have no more.
 	}
-	weight := 0.0
-	for _, t := range w.tasks {
-		if weight += r.weightOf(t); weight > step*(1+1e-9) {
-			seals++
+	if usual > 0 {
+		slowness = max(slowness, (w.busy+spent)/(w.usual+usual))
+	}
+	later := 0.0
+	for i, t := range w.tasks {
+		if i >= next {
+			seals, later = seals+1, later+takes(t)
 		}
-		switch w.free = math.Abs(spent-due) + max(weight-step, 0)*w.pace; {
+		switch w.free = math.Abs(spent-due) + later; {
 		case w.Missing:
 			w.free = math.Inf(1)
 		case typical == 0:
@@ -383,7 +440,7 @@ func (r *rowDealer) deal() {
 	}
 	soonest := slices.MinFunc(o.takers, func(a, b *worker) int { return cmp.Compare(a.free, b.free) }).free
 	o.late = slices.DeleteFunc(o.late, func(s *slice) bool {
-		return !isSooner(soonest+r.dealCost(), s.eta) || r.IsRigid != nil && s.eta < max(RoundTime, r.now).Seconds() && r.IsRigid(s.Span)
+		return !r.isSooner(soonest+r.dealCost(), s.eta) || r.IsRigid != nil && s.eta < max(RoundTime, r.now).Seconds() && r.IsRigid(s.Span)
 	})
 	slices.SortFunc(o.late, func(a, b *slice) int { return cmp.Or(cmp.Compare(b.eta, a.eta), cmp.Compare(b.From, a.From)) })
 	misses, each := 0, len(o.takers)/max(len(o.late), 1)
@@ -419,7 +476,7 @@ func (r *rowDealer) deal() {
 }
 
 // isSooner reports whether a copy that ends at some time is worth making.
-func isSooner(ends, eta float64) bool { return isClearlyLess(ends, eta-leastGain.Seconds()) }
+func (r *rowDealer) isSooner(ends, eta float64) bool { return isClearlyLess(ends, eta-r.margin()) }
 
 // isClearlyLess compares two estimates.
 func isClearlyLess(a, b float64) bool { return 1.25*a < b }
@@ -430,7 +487,7 @@ func (r *rowDealer) takerOf(o *outlook, s *slice, weight float64) (best *worker)
 	for _, w := range o.takers {
 		ends := w.free + latency + weight*w.pace
 		tooSlow := o.anyQuick && w.pace > slowest*o.pace && ends > o.horizon+slowest*latency
-		if w.room > 0 && ends < soonest && !tooSlow && isSooner(ends, s.eta) && !slices.Contains(s.holders, w) {
+		if w.room > 0 && ends < soonest && !tooSlow && r.isSooner(ends, s.eta) && !slices.Contains(s.holders, w) {
 			best, soonest = w, ends
 		}
 	}
