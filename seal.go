@@ -77,7 +77,7 @@ func sealOf(s machine.Seal) Seal {
 type Dealer interface {
 	// Sealed is given every seal, in the order of [Saved.Seals].
 	Sealed(now time.Duration, s Seal) error
-	// Deal is called when the attempt opens, after a seal, when a worker comes, and several times a second.
+	// Deal is called when the attempt opens, soon after a seal, when a worker comes, and several times a second.
 	Deal(now time.Duration, ranks []RankState) []Order
 }
 

@@ -66,7 +66,7 @@ func (d *wayward) Sealed(now time.Duration, s lockstep.Seal) (err error) {
 	}
 	if len(d.seals) == d.timeUp {
 		d.befell(timeUp)
-		d.origin -= 2 * schedule.RoundTime
+		d.origin -= schedule.RoundTime
 	}
 	for i := 0; i < len(news) && err == nil; i++ {
 		err = d.Dealer.Sealed(d.clock(now), news[i])
@@ -76,8 +76,8 @@ func (d *wayward) Sealed(now time.Duration, s lockstep.Seal) (err error) {
 
 func (d *wayward) Deal(now time.Duration, ranks []lockstep.RankState) []lockstep.Order {
 	for rank := range ranks {
-		if ranks[rank].Rate, ranks[rank].Busy = 1e9, true; d.slow>>rank&1 == 1 && len(d.seals) >= d.slowAfter {
-			ranks[rank].Rate = 1
+		if ranks[rank].Rate = 1e9; d.slow>>rank&1 == 1 && len(d.seals) >= d.slowAfter {
+			ranks[rank].Rate, ranks[rank].Busy = 1, true
 		}
 	}
 	orders := d.Dealer.Deal(d.clock(now), ranks)

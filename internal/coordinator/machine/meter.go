@@ -55,6 +55,7 @@ func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *cont
 	if attempt == m.log.Attempt {
 		m.onMilestone(r, heartbeat.Milestone)
 		m.onPost(r, heartbeat.Post)
+		m.dealIfDue()
 	}
 	if heartbeat.Registered {
 		s.sandbox = heartbeat.Sandbox

@@ -3,6 +3,7 @@ package machine
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lockstep/internal/joblog"
@@ -45,12 +46,15 @@ type Dealer func(now time.Duration, seals []Seal, ranks []RankState) ([]Order, e
 // sealBook has an attempt's seals, as they came.
 type sealBook struct {
 	seals []Seal
+	// files has each file's entries in those.
+	files map[string][]*joblog.File
 	// counts has how many each worker has sent, and nextFiles the first number that no seal of a rank can name.
 	counts    map[wire.Incarnation]int
 	nextFiles map[wire.Rank]int
 
-	dealer Dealer // or nil
-	dealt  int    // seals that it has been given
+	dealer  Dealer // or nil
+	dealt   int    // seals that it has been given
+	dealtAt time.Duration
 }
 
 func (b *sealBook) add(s Seal) (isNew bool) {
@@ -58,7 +62,17 @@ func (b *sealBook) add(s Seal) (isNew bool) {
 		return false
 	}
 	if b.counts == nil {
-		b.counts, b.nextFiles = map[wire.Incarnation]int{}, map[wire.Rank]int{}
+		b.counts, b.nextFiles, b.files = map[wire.Incarnation]int{}, map[wire.Rank]int{}, map[string][]*joblog.File{}
+	}
+	// A handle names all parts so far. The earlier ones share the last one's memory, or a file would take the square of its seals.
+	for i := range s.Files {
+		f := &s.Files[i]
+		for _, earlier := range b.files[f.Key] {
+			if strings.HasPrefix(f.Handle, earlier.Handle) {
+				earlier.Handle = f.Handle[:len(earlier.Handle)]
+			}
+		}
+		b.files[f.Key] = append(b.files[f.Key], f)
 	}
 	b.counts[s.Incarnation]++
 	b.seals, b.nextFiles[s.Rank] = append(b.seals, s), max(b.nextFiles[s.Rank], s.NextFile)
@@ -68,6 +82,14 @@ func (b *sealBook) add(s Seal) (isNew bool) {
 func (m *Machine) onSeal(r wire.Rank, attempt wire.Attempt, s *control.Seal) {
 	// A survivor may send some before this coordinator opens the round.
 	if m.phase != writing && attempt == m.log.Attempt && m.attempt.add(Seal{wire.Peer{Rank: r, Incarnation: m.ranks[r].incarnation}, *s}) {
+		m.dealIfDue()
+	}
+}
+
+// dealIfDue is deal, if there are new seals. That goes through all ranks, so among many it takes their seals a few at a time.
+func (m *Machine) dealIfDue() {
+	const fewRanks, restPerRank = 64, 10 * time.Microsecond
+	if book := &m.attempt.sealBook; book.dealt < len(book.seals) && m.now-book.dealtAt >= restPerRank*time.Duration(len(m.ranks)-fewRanks) {
 		m.deal()
 	}
 }
@@ -100,7 +122,7 @@ func (m *Machine) deal() {
 		}
 	}
 	orders, err := book.dealer(m.now-m.opened, book.seals[book.dealt:], ranks)
-	if book.dealt = len(book.seals); err != nil {
+	if book.dealt, book.dealtAt = len(book.seals), m.now; err != nil {
 		m.Fail(control.FailureOf(err, control.Fail))
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
@@ -166,4 +167,36 @@ func TestAnOrderIsRepeatedBeforeTheLastRankHasComeToo(t *testing.T) {
 	s.expectOrders("b1 on 1")
 	s.Hello(3, helloOf(0, first(0)), Caller{Key: []byte("1")})
 	s.expectOrders("b1 on 3")
+}
+
+func TestTheSealsOfAFileKeepOneCopyOfItsHandle(t *testing.T) {
+	s, handles := newHarness(t, 1), []string{"id a", "id a b", "id a b late", "id a b c"}
+	for number, handle := range handles {
+		file := joblog.File{Staged: store.Staged{Key: "f", Handle: strings.Clone(handle)}}
+		s.Message(1, control.Up{Attempt: s.log.Attempt, Seal: &control.Seal{Number: number, Files: []joblog.File{file}}})
+	}
+	last := s.attempt.seals[3].Files[0].Handle
+	for number, seal := range s.attempt.seals {
+		got := seal.Files[0].Handle
+		if shared := unsafe.StringData(got) == unsafe.StringData(last); got != handles[number] || shared != (number != 2) {
+			t.Errorf("seal %d has the handle %q, which is shared: %v", number, got, shared)
+		}
+	}
+}
+
+func TestAmongManyRanksTheDealerTakesSealsTogetherAndSoon(t *testing.T) {
+	const ranks = 300
+	s := newEmptyHarness(t, ranks)
+	heard := s.echoing()
+	for r := range wire.Rank(ranks) {
+		s.arrive(Conn(r+1), r)
+	}
+	if s.seal(1, 0, "a", 1); *heard != "" {
+		t.Errorf("just after its last call, it has heard %q", *heard)
+	}
+	s.seal(2, 0, "b", 1)
+	s.SetClock(s.now + TickInterval/10)
+	if s.Message(3, control.Up{Attempt: s.log.Attempt, Heartbeat: &control.Heartbeat{}}); *heard != "a1 b1 " {
+		t.Errorf("after a heartbeat it has heard %q", *heard)
+	}
 }

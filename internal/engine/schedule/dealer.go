@@ -10,7 +10,7 @@ import (
 
 // The Dealer's times. None of them matters to the result.
 const (
-	// RoundTime is how long a Scanning goes on before it is saved, unless it is nearly done. A killed submitter loses twice that at most.
+	// RoundTime is how long a Scanning goes on before it is saved, and so the most that a killed submitter loses.
 	RoundTime = time.Minute
 	// The estimates go through all morsels, so they are worked out only every dealEvery, and dealPerRank more for each rank.
 	dealEvery, dealPerRank = 50 * time.Millisecond, 100 * time.Microsecond
@@ -151,6 +151,7 @@ func (d *Dealer) Sealed(now time.Duration, s Seal) error {
 	if err := round.check(&s, d.served); err != nil {
 		return err
 	}
+	s.Morsels, s.Matched = nil, nil // Only Take needs them, and each seal repeats those of the last.
 	d.now, d.latency = now, max(d.latency, s.Latency)
 	w := d.meet(s.Rank, s.Worker)
 	switch at, counts := round.placeOf(&s); {
@@ -262,9 +263,7 @@ func (d *Dealer) isTimeUp() bool {
 	if d.rows.counted == 0 {
 		return d.HasSurplus && d.leastLife() < d.Life/5
 	}
-	// Ending a round idles the links for a seal or two, which a short rest is not worth.
-	rest := time.Duration(float64(d.now) * float64(d.rows.rows-d.rows.counted) / float64(d.rows.counted))
-	return d.now >= 2*RoundTime || d.now >= RoundTime && rest > RoundTime/2+d.rows.sealTime() || d.leastLife() < min(d.rows.sealTime(), d.Life/5)
+	return d.now >= RoundTime || d.leastLife() < min(d.rows.sealTime(), d.Life/5)
 }
 
 // isOver reports whether the round has nothing left that is worth waiting for.
@@ -297,11 +296,14 @@ func (d *Dealer) isOver() bool {
 	} else if dispensable && d.buckets.haveLostFlags() {
 		return true
 	}
-	overdue := 0
+	// If another round must follow, all its workers can share the last ones' rows, where now they would only wait for them.
+	leavesRows, overdue := d.rows.counted > 0 && !d.refused && d.rows.leavesAny(), 0
 	for _, w := range awaited {
 		patience := max(longWait, d.rested-d.ending, d.ending/4)
 		if w.isBehind() && d.rows.at >= 0 {
 			patience = lastWords
+		} else if leavesRows && len(d.buckets.lots[w.rank].unsettled) == 0 {
+			patience = max(d.rows.sealTime()/2, lastWords)
 		}
 		if d.now-d.rested >= patience+d.latency && !d.isPatient() {
 			overdue++

@@ -81,23 +81,24 @@ func (r *run) slow(rank int, times int) {
 
 func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 	for name, c := range map[string]struct {
-		at            time.Duration
-		slow, times   int
-		stalled       int
-		ends, spares  bool
-		shuffle, blip bool
+		at                     time.Duration
+		slow, times            int
+		stalled                int
+		ends, spares           bool
+		shuffle, blip, allBusy bool
 	}{
-		"most from the start": {slow: 4, times: 10, ends: true, spares: true},
-		"most in a shuffle":   {slow: 4, times: 10, shuffle: true, ends: true, spares: true},
-		"most half way":       {at: 5 * time.Second, slow: 4, times: 10, ends: true, spares: true},
-		"one":                 {slow: 1, times: 10},
-		"all alike":           {slow: 6, times: 10},
-		"most by a half":      {slow: 4, times: 2},
-		"most for a second":   {slow: 4, times: 10, blip: true},
-		"after empty rounds":  {slow: 4, times: 10, stalled: patientStalls, spares: true},
+		"most from the start":       {slow: 4, times: 10, ends: true, spares: true},
+		"most in a shuffle":         {slow: 4, times: 10, shuffle: true, ends: true, spares: true},
+		"most half way":             {at: 5 * time.Second, slow: 4, times: 10, ends: true, spares: true},
+		"one":                       {slow: 1, times: 10},
+		"all alike":                 {slow: 6, times: 10},
+		"most by a half":            {slow: 4, times: 2},
+		"most for a second":         {slow: 4, times: 10, blip: true},
+		"while the others are busy": {slow: 4, times: 10, allBusy: true, spares: true},
+		"after empty rounds":        {slow: 4, times: 10, stalled: patientStalls, spares: true},
 	} {
 		w := evenWorld(t, c.shuffle)
-		w.gauged, w.p.Stalled = true, c.stalled
+		w.gauged, w.allBusy, w.p.Stalled = true, c.allBusy, c.stalled
 		w.script = func(r *run) {
 			for rank := range c.slow {
 				once(c.at, func(r *run) { r.slow(rank, c.times) })(r)
@@ -204,11 +205,26 @@ func TestARoundEndsByTheClockAndLosesNoSealedRow(t *testing.T) {
 	}
 }
 
-func TestTheClockLetsARoundThatIsNearlyDoneFinish(t *testing.T) {
+func TestARoundThatLeavesRowsAnywayDoesNotWaitForItsLastWorkers(t *testing.T) {
 	w := evenWorld(t, false)
-	w.tables[skew.Build], w.ranks, w.morsels, w.cost = nil, 2, 30, 2500*time.Millisecond
-	if w.finish(1); w.took < RoundTime+10*time.Second {
-		t.Errorf("it took only %v", w.took)
+	w.tables[skew.Build], w.morsels, w.cost, w.p.Shape = nil, 10, 7*time.Second, Shape{NoDeciding: true}
+	w.script = once(RoundTime-time.Second, func(r *run) { r.slow(2, 10) })
+	if r := w.newRun(w.plan()).finish(); r.now > RoundTime+2*w.cost {
+		t.Errorf("it took %v", r.now)
+	}
+}
+
+// A share's first morsel waits for the whole pipeline, and the others follow it closely. Some workers begin a little later than others.
+func TestWorkersThatAreOnlyALittleBehindAreNotRaced(t *testing.T) {
+	w := evenWorld(t, false)
+	w.cost = 200 * time.Millisecond
+	w.script = once(0, func(r *run) {
+		for rank, worker := range r.workers {
+			worker.lanes[0][0].left = 20*time.Second + time.Duration(rank)*250*time.Millisecond
+		}
+	})
+	if w.finish(1); w.deals > 0 {
+		t.Errorf("there were %d deals", w.deals)
 	}
 }
 

@@ -30,6 +30,8 @@ type links struct {
 	// spared has the ranks without which a round would be much sooner. They have been slow for some time.
 	spared  plan.Ranges
 	slowFor time.Duration
+	// waits says that most others have idle links. Where all share a bottleneck, those who get more of it are busy too.
+	waits bool
 	// A round takes so many times as long as on the best links, with those ranks and without them.
 	with, without float64
 }
@@ -77,12 +79,13 @@ func (d *Dealer) reviewLinks() {
 			l.spared = append(l.spared, plan.Range{From: w.rank, To: w.rank + 1})
 		}
 		l.spared = plan.Ranges(nil).Union(l.spared)
+		l.waits = 3*len(slices.DeleteFunc(live[:kept], func(w *worker) bool { return w.Busy })) >= 2*kept
 	}
 }
 
 // shouldRegroup reports whether the rest of the round would be done sooner by another. One that was planned for slow links runs its course.
 func (d *Dealer) shouldRegroup() bool {
-	if len(d.links.spared) == 0 || len(d.Slow) > 0 || d.isPatient() {
+	if !d.links.waits || len(d.Slow) > 0 || d.isPatient() {
 		return false
 	}
 	l, again := &d.links, d.Takes.Seconds()

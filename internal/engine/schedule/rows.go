@@ -110,6 +110,17 @@ func newRowDealer(d *Dealer) *rowDealer {
 func (r *rowDealer) areOver() bool    { return r.open == 0 }
 func (r *rowDealer) areCovered() bool { return r.counted == r.rows }
 
+// leavesAny reports whether some rows are neither sealed nor with any worker.
+func (r *rowDealer) leavesAny() bool {
+	held := r.counted
+	for _, w := range r.workers {
+		for _, t := range w.tasks {
+			held += t.Rows()
+		}
+	}
+	return held < r.rows
+}
+
 // sealTime returns how long a worker goes from one seal to the next.
 func (r *rowDealer) sealTime() time.Duration {
 	return time.Duration(r.sealedTime / max(r.seals, 1) * float64(time.Second))
@@ -439,8 +450,9 @@ func (r *rowDealer) deal() {
 		return
 	}
 	soonest := slices.MinFunc(o.takers, func(a, b *worker) int { return cmp.Compare(a.free, b.free) }).free
+	// Each copy that is late too makes it likelier that the next would be.
 	o.late = slices.DeleteFunc(o.late, func(s *slice) bool {
-		return !r.isSooner(soonest+r.dealCost(), s.eta) || r.IsRigid != nil && s.eta < max(RoundTime, r.now).Seconds() && r.IsRigid(s.Span)
+		return !r.isSooner(soonest+r.dealCost(), s.eta/float64(max(len(s.holders), 1))) || r.IsRigid != nil && s.eta < max(RoundTime, r.now).Seconds() && r.IsRigid(s.Span)
 	})
 	slices.SortFunc(o.late, func(a, b *slice) int { return cmp.Or(cmp.Compare(b.eta, a.eta), cmp.Compare(b.From, a.From)) })
 	misses, each := 0, len(o.takers)/max(len(o.late), 1)

@@ -40,8 +40,8 @@ type world struct {
 	script       func(*run)
 	noSuccessors bool
 	// gauged says that workers' links are known to be as slow as they are. The last round has spared some.
-	gauged bool
-	spared plan.Ranges
+	gauged, allBusy bool
+	spared          plan.Ranges
 	// took and deals are of all rounds so far.
 	took  time.Duration
 	deals int

@@ -114,7 +114,7 @@ func (r *run) finish() *run {
 			switch {
 			case w != nil:
 				w.step()
-				present[rank] = Presence{Worker: w.id, Missing: w.frozen > time.Second, Finished: r.finished[rank], Left: max(r.life-r.now+w.born, 0), Rate: w.rate, Busy: true}
+				present[rank] = Presence{Worker: w.id, Missing: w.frozen > time.Second, Finished: r.finished[rank], Left: max(r.life-r.now+w.born, 0), Rate: w.rate, Busy: w.rate < 1e6 || r.allBusy}
 				over = over && r.finished[rank]
 			case r.vacant[rank] > 2*time.Second && (r.IntN(40) == 0 && !r.noSuccessors):
 				r.start(rank)
