@@ -109,10 +109,10 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 		}
 		r := w.newRun(w.plan()).finish()
 		r.take()
-		if ended := r.now < c.at+3*longWait && !w.finished(); ended != c.ends || slices.Equal(w.spared, plan.Below(c.slow)) != c.spares {
+		if r.dealer.regroups != c.ends || c.ends && r.now > c.at+3*longWait || slices.Equal(w.spared, plan.Below(c.slow)) != c.spares {
 			t.Errorf("%s: the round took %v, and has spared %v", name, r.now, w.spared)
 		}
-		if c.at > 0 && (w.p.Tables[skew.Probe].Done() < 24 || w.p.Shape.FlagsLost) {
+		if c.at > 0 && (w.p.Tables[skew.Probe].Done() < 30 || w.p.Shape.FlagsLost) {
 			t.Errorf("%s: %d rows count, and the flags were lost: %v", name, w.p.Tables[skew.Probe].Done(), w.p.Shape.FlagsLost)
 		}
 		w.script = nil
