@@ -101,6 +101,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [work-by-the-piece](work-by-the-piece.md): seals, deals and a cover replace leaving, resting and leftover rounds.
 - [uneven-and-faulty-jobs](uneven-and-faulty-jobs.md): eight hard jobs against their clean twins, with every run.
 - [slow-links](slow-links.md): a gauge for each link, a round that ends to go on without many slow ones, and rounds that fill a life.
+- [who-is-late](who-is-late.md): estimates that make fewer needless copies, the price of the minute, and steady deaths.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [spools](spools.md): a rank keeps all parts of a spool in one object, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
