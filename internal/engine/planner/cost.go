@@ -292,6 +292,9 @@ func (p *step) inWaves(w work) work {
 		}
 		w.waves = max(w.waves, int(min(math.Round(wavesInALife*p.lives(w)), groups)))
 	}
+	// Where waves need not be small, as from a directory, a death or the clock should still find most work sealed.
+	const longestUnsealed = 10 // seconds
+	w.waves = max(w.waves, int(min(p.workSeconds(w)/longestUnsealed, groups)))
 	if p.wantsSmallWaves() {
 		w.waves = max(w.waves, int(min(math.Round(min(w.rows[skew.Probe]*p.tables[skew.Probe].Stored, p.roundInput(w))/p.waveBytes(w)), groups)))
 		// A rank shows no progress until its first wave has come, and would be taken for late. So many files take two seconds.

@@ -41,6 +41,16 @@ func TestAWaveTakesASlowLinkOnlySecondsAndStillFillsAPart(t *testing.T) {
 	}
 }
 
+func TestALongShareHasSeveralWavesEvenIfNoneIsFetchedAhead(t *testing.T) {
+	p := onSlowLinks(t, 0, 20).Step
+	p.Plan, p.saved.LinkRate, p.tables[skew.Probe].Partial = PlanLookup, 0, true
+	p.tables[skew.Probe].Columns, p.Sides[skew.Probe].Columns = 700, 700
+	all := p.rest(probing)
+	if seconds, waves := p.workSeconds(all), p.inWaves(all).waves; p.wantsSmallWaves() || seconds < 40 || seconds/float64(waves) > 15 {
+		t.Errorf("%.0f s have %d waves", seconds, waves)
+	}
+}
+
 func TestOnlyARoundThatSealsItsWavesGetsMoreThanALifeCanDo(t *testing.T) {
 	for name, c := range map[string]struct {
 		change  func(*step)

@@ -115,8 +115,29 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 		if c.at > 0 && (w.p.Tables[skew.Probe].Done() < 30 || w.p.Shape.FlagsLost) {
 			t.Errorf("%s: %d rows count, and the flags were lost: %v", name, w.p.Tables[skew.Probe].Done(), w.p.Shape.FlagsLost)
 		}
-		w.script = nil
-		w.finish(1)
+		w.script = nil // The links recover, and the spared ranks may be fetched back.
+		w.finish(2)
+	}
+}
+
+func TestSparedRanksComeBackOnceTheOthersAreNoBetter(t *testing.T) {
+	for _, othersSlow := range []bool{false, true} {
+		w := evenWorld(t, false)
+		w.gauged, w.spared = true, plan.Below(4)
+		w.script = once(0, func(r *run) {
+			for rank := range r.workers {
+				if rank < 4 {
+					r.start(rank)
+				}
+				if rank < 4 || othersSlow {
+					r.slow(rank, 10)
+				}
+			}
+		})
+		r := w.newRun(w.plan()).finish()
+		if r.take(); r.dealer.regroups != othersSlow || (len(w.spared) == 0) != othersSlow {
+			t.Errorf("if the others are slow is %v, the round takes %v and spares %v", othersSlow, r.now, w.spared)
+		}
 	}
 }
 

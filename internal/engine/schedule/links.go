@@ -32,6 +32,8 @@ type links struct {
 	slowFor time.Duration
 	// waits says that most others have idle links. Where all share a bottleneck, those who get more of it are busy too.
 	waits bool
+	// recovered counts the ranks that the round does without, although their links are now about as good as any.
+	recovered int
 	// A round takes so many times as long as on the best links, with those ranks and without them.
 	with, without float64
 }
@@ -60,6 +62,8 @@ func (d *Dealer) reviewLinks() {
 		}
 		if d.isSlow(w) {
 			slow = append(slow, w)
+		} else if d.Slow.Has(w.rank) && 2*w.rate > live[0].rate {
+			l.recovered++
 		}
 	}
 	if len(slow) <= len(live)/passedOver {
@@ -83,12 +87,17 @@ func (d *Dealer) reviewLinks() {
 	}
 }
 
-// shouldRegroup reports whether the rest of the round would be done sooner by another. One that was planned for slow links runs its course.
+// shouldRegroup reports whether the rest of the round would be done sooner by another.
 func (d *Dealer) shouldRegroup() bool {
-	if !d.links.waits || len(d.Slow) > 0 || d.isPatient() {
+	l, again := &d.links, d.Takes.Seconds()
+	switch {
+	case d.isPatient():
+		return false
+	case len(d.Slow) > 0: // It spares no more, but may want them back: they have recovered, or the others have proved no better.
+		return l.recovered >= len(d.workers)-d.progress.Away.Len() && 2*d.rows.counted <= d.rows.rows && max(d.Takes, d.now) > 4*regrouping
+	case !l.waits:
 		return false
 	}
-	l, again := &d.links, d.Takes.Seconds()
 	before := (d.now - l.slowFor).Seconds()
 	if d.rows.counted == 0 && before > again+regrouping.Seconds() { // It was overdue anyway, so the sound links are not what sets its pace.
 		return false
