@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/net/heal"
+	"lockstep/internal/net/punch"
 	"lockstep/internal/net/relay"
 )
 
@@ -32,6 +33,9 @@ const (
 	sprayTime     = 4 * time.Second
 	guessesAtOnce = 64
 	guessTimeout  = 40 * time.Millisecond // the least that a guess waits for its answer
+	// Most pairs are joined within quickGuesses. The others' answers are likely to be queued behind rows,
+	// so later guesses wait patientGuess times as long, and half as many times more are open.
+	quickGuesses, patientGuess = punch.Sprayed, 8
 
 	// Falling back. A fallback that is due waits while the worker is busy with
 	// other links, but not for longer than its limit.
@@ -48,7 +52,7 @@ const (
 	strandedAfter = time.Second // a link has gone silent. By then the coordinator has said if its other end is dead
 	// The store is taken to make an all-to-all leastSlowdown times as long, and storeSlowdown times more for each
 	// second of its round trip, since a join makes two of those while its links would exchange for a few seconds.
-	leastSlowdown, storeSlowdown = 3, 0.4
+	leastSlowdown, storeSlowdown = 2.5, 0.5
 	weakShare                    = 64       // a rank may use 1/weakShare of its link on weak routes
 	leastBurst                   = 16 << 10 // or so many bytes a second
 	lightRequest                 = 64       // bytes
