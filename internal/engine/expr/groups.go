@@ -26,14 +26,17 @@ type Groups struct {
 	packed []packedStrings
 	slots  []slot
 
-	values                    []*vector
-	picked                    []vector
-	words                     [][]int64
-	hashes                    []uint64
-	key, differs              []byte
-	heads, runs, found, fresh []int32
-	coded                     struct{ codes, entries, table, rows, groups []int32 }
-	touched                   int32
+	values                     []*vector
+	picked                     []vector
+	words                      [][]int64
+	theirs                     []int64
+	hashes                     []uint64
+	key, differs               []byte
+	heads, runOf, found, fresh []int32
+	runs                       runs
+	coded                      struct{ codes, entries, table, rows, groups []int32 }
+	byEntry                    entryGroups
+	touched                    int32
 }
 
 // A slot is empty if its group, which is counted from 1, is 0. No two have the same tag.
@@ -55,6 +58,9 @@ func NewGroups(by []*Expr, input *columnar.Schema) (*Groups, error) {
 		if only := e.onlyInput(); only != nil && !only.Type.Kind.isNested() {
 			g.inputs = append(g.inputs, compiler{input: input}.layout(only.Path()).first)
 		}
+	}
+	if len(g.inputs) < len(by) {
+		g.inputs = nil
 	}
 	return g, nil
 }
@@ -78,9 +84,10 @@ func slotsFor(groups int) int { return 1 << bits.Len(uint(2*groups)) }
 func (g *Groups) Reset() {
 	g.slots, g.n = g.slots[:min(len(g.slots), slotsFor(g.n+chunkRows))], 0
 	clear(g.slots)
+	g.byEntry.forget()
 	for j, v := range g.kept {
 		v.clear()
-		g.packed[j] = packedStrings{g.packed[j].words[:0], g.packed[j].data[:0]}
+		g.packed[j].reset()
 	}
 }
 
@@ -95,12 +102,20 @@ func (g *Groups) Find(dst []int32, b *columnar.Batch, rows []int32) ([]int32, er
 	if codes := g.combinations(b, len(rows)/2); codes > 0 {
 		return dst, g.findCoded(groups, b, rows, codes)
 	}
+	if len(g.inputs) == 1 && g.byEntry.pays(&b.Columns[g.inputs[0]], len(rows)) {
+		return dst, g.findByEntry(groups, b, rows)
+	}
+	if heads := g.runs.heads(b, g.inputs, rows); heads != nil {
+		err := g.findHashed(mem.Resize(&g.coded.groups, len(heads)), b, heads)
+		convert(groups, g.coded.groups, g.runs.of)
+		return dst, err
+	}
 	return dst, g.findHashed(groups, b, rows)
 }
 
 // combinations returns how many the entries of the inputs' dictionaries have, or 0 if that is unknown or too many.
 func (g *Groups) combinations(b *columnar.Batch, most int) int {
-	n := mem.Bit(len(g.inputs) == len(g.kernels))
+	n := mem.Bit(g.inputs != nil)
 	for _, column := range g.inputs {
 		d := b.Columns[column].Dictionary
 		if d == nil || n*(d.Len()+1) > most {
@@ -157,8 +172,11 @@ func (g *Groups) findHashed(groups []int32, b *columnar.Batch, rows []int32) err
 			g.markDifferent(differs, j, v, groups)
 		}
 		for i, wrong := 0, mem.Count(differs, 1); wrong > 0; i++ {
-			if differs[i] != 0 {
-				groups[i], wrong = g.findAgain(i, hashes[i]), wrong-1
+			if differs[i] == 0 {
+				continue
+			}
+			if wrong--; !g.has(groups[i], i) { // Equal floats may have different bits.
+				groups[i] = g.findAgain(i, hashes[i])
 			}
 		}
 	})
@@ -188,7 +206,7 @@ func slotOf(slots []slot, tag uint32) *slot {
 
 // guess gives each of g.values the group that has its tag, or a new one. A run of equal hashes is looked up once.
 func (g *Groups) guess(groups []int32, hashes []uint64) {
-	heads, runs := mem.Resize(&g.heads, len(hashes)+1), mem.Resize(&g.runs, len(hashes))
+	heads, runs := mem.Resize(&g.heads, len(hashes)+1), mem.Resize(&g.runOf, len(hashes))
 	n, last := 0, ^hashes[0]
 	for i, hash := range hashes {
 		heads[n] = int32(i)
@@ -237,45 +255,58 @@ func (g *Groups) findAgain(i int, hash uint64) int32 {
 			g.keep([]int32{int32(i)})
 			*s = slot{tag, int32(g.n)}
 		}
-		same := true
-		for j, v := range g.values {
-			if v.kind.isBytes() {
-				same = same && g.packed[j].equal(s.group-1, v, i, g.words[j][i])
-			} else {
-				same = same && compareValues(v, i, g.kept[j], int(s.group-1)) == 0
-			}
-		}
-		if same {
+		if g.has(s.group-1, i) {
 			return s.group - 1
 		}
 	}
 }
 
-// markDifferent sets differs[i] to 1 where the ith value of v is not the one at places[i] in g.kept[j].
+// has reports whether the ith of g.values is of a group.
+func (g *Groups) has(group int32, i int) bool {
+	for j, v := range g.values {
+		if v.kind.isBytes() && !g.packed[j].equal(group, v, i, g.words[j][i]) || !v.kind.isBytes() && compareValues(v, i, g.kept[j], int(group)) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// markDifferent sets differs[i] to 1 where the ith value of v may not be the one at places[i] in g.kept[j]. Its loops over
+// words have no branch, so that their cache misses overlap.
 func (g *Groups) markDifferent(differs []byte, j int, v *vector, places []int32) {
 	kept := g.kept[j]
 	differs = differs[:len(places)]
-	switch nulls := len(v.null) > 0 || len(kept.null) > 0; {
+	switch {
 	case v.kind.isBytes():
-		xs, ys := g.words[j][:len(places)], g.packed[j].words
-		for i, place := range places {
-			if (xs[i] != ys[place] || byte(xs[i]) == longString) && !g.packed[j].equal(place, v, i, xs[i]) {
-				differs[i] = 1
+		xs, ys := g.words[j][:len(places)], gather(&g.theirs, g.packed[j].words, places)
+		for i, y := range ys {
+			if byte(xs[i]&y) == longString {
+				differs[i] |= byte(mem.Bit(string(g.packed[j].long(y)) != v.text(i)))
+			} else {
+				differs[i] |= byte(mem.Bit(xs[i] != y))
 			}
 		}
 	case v.kind.isNested() || v.isWide() || kept.isWide():
 		for i, place := range places {
 			differs[i] |= byte(compareValues(v, i, kept, int(place)) & 1)
 		}
+	case len(v.null) > 0 || len(kept.null) > 0:
+		xs, ys, xNull, yNull := v.ints[:len(places)], kept.ints, v.null, kept.nulls()
+		if len(xNull) == 0 {
+			xNull = noNulls[:len(places)]
+		}
+		for i, place := range places {
+			differs[i] |= xNull[i] ^ yNull[place] | byte(mem.Bit(xs[i] != ys[place]))&^xNull[i]
+		}
 	default:
 		xs, ys := v.ints[:len(places)], kept.ints
 		for i, place := range places {
-			if xs[i] != ys[place] || nulls && v.isNull(i) != kept.isNull(int(place)) {
-				differs[i] |= byte(compareValues(v, i, kept, int(place)) & 1)
-			}
+			differs[i] |= byte(mem.Bit(xs[i] != ys[place]))
 		}
 	}
 }
+
+var noNulls [chunkRows]byte
 
 // mix adds a word to a hash. All bits of the result depend on all bits of both.
 func mix(hash, word uint64) uint64 {

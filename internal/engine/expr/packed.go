@@ -33,19 +33,37 @@ func stringWords(words []int64, v *vector) {
 type packedStrings struct {
 	words []int64 // That of a long string says where it is in data.
 	data  []byte  // each after its length
+	// recent has long strings by their hashes. One that comes again is not copied, so those of a column with few stay in a core's cache.
+	recent []recentString
+}
+
+type recentString struct{ hash, word int64 }
+
+func (p *packedStrings) reset() {
+	p.words, p.data = p.words[:0], p.data[:0]
+	clear(p.recent)
 }
 
 // append adds some values of v, whose stringWords are given.
 func (p *packedStrings) append(v *vector, words []int64, places []int32) {
 	added := convert(mem.Extend(&p.words, len(places)), words, places)
 	for i, word := range added {
-		if byte(word) == longString {
-			s := v.text(int(places[i]))
-			added[i] = int64(len(p.data))<<8 | longString
+		if byte(word) != longString {
+			continue
+		}
+		if p.recent == nil {
+			p.recent = make([]recentString, recentStrings)
+		}
+		s, r := v.text(int(places[i])), &p.recent[uint64(word)>>8%recentStrings]
+		if r.hash != word || string(p.long(r.word)) != s {
+			*r = recentString{word, int64(len(p.data))<<8 | longString}
 			p.data = append(binary.AppendUvarint(mem.Grow(p.data, binary.MaxVarintLen64+len(s)), uint64(len(s))), s...)
 		}
+		added[i] = r.word
 	}
 }
+
+const recentStrings = 512
 
 func (p *packedStrings) long(word int64) []byte {
 	rest := p.data[word>>8:]
