@@ -36,6 +36,8 @@ func (c *cutter) prepared(top *Node) bool {
 			c.For = n.Scan.Table - c.Tables
 		case n.traits().lower != nil:
 			n.traits().lower(c, n)
+		case n.needsSwap() && c.worthWitnessing(n, top):
+			c.witness(n)
 		case n.needsSwap() && !c.worthSifting(n): // Its probe rows will be held, so it matters most that they are few.
 			lowerCondition(n)
 		case n.Join != nil && !n.needsSwap() && c.spareKeys(n):

@@ -10,6 +10,7 @@
 //	cut.go       rewrites the tree until a part of it is one step
 //	assemble.go  that part as a Step
 //	lower.go     groups, sorts and some joins, in terms of simpler nodes
+//	witness.go   outer joins with a condition, whose kept side is the smaller
 //	quantile.go  quantiles of groups that no rank has room for
 //	window.go    windows, also of partitions that no rank has room for
 //	either.go    choices that wait for a count of rows
