@@ -11,8 +11,8 @@ import (
 )
 
 // Each use of a WITH table is planned by itself, so that its own filters reach its scans. What has come out alike in the end is computed once.
-// That takes a step and a spool, so it must read commonRows, and give at most one row for readToAGiven of those unless it groups them.
-const commonRows, readToAGiven = 1 << 20, 8
+// That takes a step and a spool, so it must give few rows, and save steps or the reading of commonRows. Few is one for readToAGiven, or up to fewRows.
+const commonRows, readToAGiven, fewRows = 1 << 20, 8, 1 << 16
 
 // A sharing finds the nodes that give the same rows.
 type sharing struct {
@@ -26,7 +26,12 @@ type digest [sha256.Size]byte
 // A work is what a node does, whatever its fields are called, and how many rows its scans read for that.
 type work struct {
 	digest
-	read float64
+	read   float64
+	groups bool // it or a node below it, which takes a step
+}
+
+func (w work) isWorthSharing(n *flow.Node) bool {
+	return n.Aggregate != nil || (w.groups || w.read >= commonRows) && n.Rows <= max(w.read/readToAGiven, fewRows)
 }
 
 // shareCommon has the largest parts of a tree that are alike be one node.
@@ -44,7 +49,7 @@ func (s sharing) visit(n *flow.Node) {
 			s.first[w.digest] = in
 			s.visit(in)
 		case first == in:
-		case w.read >= commonRows && (in.Aggregate != nil || readToAGiven*in.Rows <= w.read):
+		case w.isWorthSharing(in):
 			fields := make([]int, len(must(columnar.ParseSchema(in.Schema)).Fields))
 			for field := range fields {
 				fields[field] = field
@@ -63,15 +68,16 @@ func (s sharing) workOf(n *flow.Node) (w work) {
 	own, hash := *n, sha256.New()
 	for _, in := range n.Inputs {
 		below := s.workOf(in)
-		w.read += below.read
+		w.read, w.groups = w.read+below.read, w.groups || below.groups
 		hash.Write(below.digest[:])
 	}
+	w.groups = w.groups || n.Aggregate != nil
 	own.Inputs, own.Size, own.Schema = nil, flow.Size{}, nameless(n.Schema)
 	if n.Scan != nil {
 		table := s.scans[n.Scan.Table]
 		own.Scan = &flow.Scan{Scan: n.Scan.Scan}
 		own.Scan.Table, w.read = 0, n.Scan.Read
-		fmt.Fprintf(hash, "%q %d", table.Table, table.Enough)
+		fmt.Fprintf(hash, "%q %d %s", table.Table, table.Enough, must(exactjson.Marshal(table.Narrowed)))
 	}
 	hash.Write(must(exactjson.Marshal(&own)))
 	w.digest = digest(hash.Sum(nil))

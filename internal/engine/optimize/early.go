@@ -11,8 +11,11 @@ import (
 // twice. Fewer do if the join keeps all of its other input, since that is then not broadcast. See journal/cpu-of-queries.md.
 const earlyRows, rowsToAKey, rowsToAKeptKey = 2 << 20, 32, 8
 
+// Both are wideGain times less if the other input adds wide columns, which would be copied and compared for each row.
+const wideGain = 8
+
 // groupEarly takes a grouping whose input is in order. If that is a join, and the calls read only one side of it,
-// then it may group that side by its keys first. The join then has one row of it for each key.
+// then it may group that side first, by its keys and by its columns that the groups read.
 func (o *optimizer) groupEarly(n *node) {
 	j := n.inputs[0]
 	if j.op != joining || len(j.conditions) > 0 || j.kind != sql.Inner && j.kind != sql.Left {
@@ -38,7 +41,6 @@ func (o *optimizer) mayGroupEarly(n *node, side int, calls []column) bool {
 	in, keys := j.inputs[side], j.keys[side]
 	isSafe := func(e *expr.Expr) bool { return e == nil || o.within(in, e) && !e.MayFail() }
 	isPlainKey := func(k *expr.Expr) bool { return isSafe(k) && (isCountable(k.Type) || k.Type.Kind == expr.Varchar) }
-	survives := func(c int) bool { return !o.has(in, c) || slices.ContainsFunc(keys, o.self(c).Equal) }
 	divides := func(c column) bool {
 		switch call := c.call; {
 		case !call.RollsUp() || !all(call.Inputs(), isSafe):
@@ -53,30 +55,45 @@ func (o *optimizer) mayGroupEarly(n *node, side int, calls []column) bool {
 			return all(call.Args, func(arg *expr.Expr) bool { return arg.Type.FitsWord() || arg.Type.Kind == expr.Varchar })
 		}
 	}
-	return !j.keeps(side) && len(keys) > 0 && all(keys, isPlainKey) && all(calls, divides) &&
-		all(n.made, func(g *expr.Expr) bool { return all(o.inline(n, g).Columns(), survives) })
+	return !j.keeps(side) && len(keys) > 0 && all(o.earlyGroups(n, side), isPlainKey) && all(calls, divides)
+}
+
+// earlyGroups begin with the keys.
+func (o *optimizer) earlyGroups(n *node, side int) []*expr.Expr {
+	j := n.inputs[0]
+	groups := slices.Clone(j.keys[side])
+	for _, c := range columnsOf(mapped(n.made, func(g *expr.Expr) *expr.Expr { return o.inline(n, g) })...) {
+		if o.has(j.inputs[side], c) && !slices.ContainsFunc(groups, o.self(c).Equal) {
+			groups = append(groups, o.self(c))
+		}
+	}
+	return groups
 }
 
 // paysToGroupEarly also requires that most rows would reach the grouping anyway, and make about as many groups there.
 func (o *optimizer) paysToGroupEarly(n *node, side int) bool {
 	j := n.inputs[0]
-	rows, keys := j.inputs[side].rows, o.distinct(j.keys[side])
-	shrinks := rows >= rowsToAKey*keys || j.keeps(1-side) && rows >= rowsToAKeptKey*keys
-	return rows >= earlyRows && shrinks && j.matched[side] >= rows/2 && min(n.rows, j.inputs[1-side].rows) >= keys/2
+	rows, keys := j.inputs[side].rows, o.distinct(o.earlyGroups(n, side))
+	weighed := rows
+	if carriedBytes(j.inputs[1-side]) > narrowRow {
+		weighed *= wideGain
+	}
+	shrinks := weighed >= rowsToAKey*keys || j.keeps(1-side) && rows >= rowsToAKeptKey*keys
+	return weighed >= earlyRows && shrinks && j.matched[side] >= rows/2 && n.rows >= keys/2 && j.inputs[1-side].rows >= o.distinct(j.keys[side])/2
 }
 
 // groupTwice leaves n as the maker of its columns, which it computes from those of the second grouping.
 func (o *optimizer) groupTwice(n *node, side int, calls []column) {
-	old := n.inputs[0]
-	first, inputs := o.group(old.inputs[side], old.keys[side]), slices.Clone(old.inputs)
+	old, groups := n.inputs[0], o.earlyGroups(n, side)
+	first, inputs := o.group(old.inputs[side], groups), slices.Clone(old.inputs)
 	inputs[side] = o.estimated(first)
 	j := over(joining, inputs...)
 	j.kind, j.keys = old.kind, old.keys
-	j.keys[side] = first.made
+	j.keys[side] = first.made[:len(old.keys[side])]
 
 	second := o.group(o.estimated(j), mapped(n.made, func(g *expr.Expr) *expr.Expr {
 		return replaceColumns(o.inline(n, g), func(c *expr.Expr) *expr.Expr {
-			if key := slices.IndexFunc(old.keys[side], c.Equal); key >= 0 {
+			if key := slices.IndexFunc(groups, c.Equal); key >= 0 {
 				return first.made[key]
 			}
 			return c

@@ -3,6 +3,7 @@
 //	tree.go, distinct.go   a tree of its own, in which a column keeps one number however often it is renamed
 //	traits.go              what the passes know of each kind of node
 //	push.go                each condition goes as far down as it may
+//	sideways.go            the keys of a small table may rule out row groups of a large one
 //	limit.go               a limit picks its rows once, and may shorten scans
 //	unnest.go              only the members of elements that are read become columns
 //	window.go              a window computes only the calls that are read
@@ -50,8 +51,9 @@ type Wider struct {
 type Scan struct {
 	Table string
 	// Schema is the table's. In a Result it allows NULL where a join pads rows.
-	Schema *columnar.Schema
-	Filter *expr.Expr // or nil
+	Schema  *columnar.Schema
+	Filter  *expr.Expr // or nil
+	Sources []Source
 	// Enough, if not 0, says that no more than the first so many rows are needed.
 	Enough int64
 	// Sampled is the fields that the estimates need, and Fields, in a Result, those that are read. Both are in order.
@@ -61,7 +63,9 @@ type Scan struct {
 
 	// A Survey sets the rest.
 
-	Rows       float64 // in the row groups that Filter does not rule out
+	Rows float64 // in the row groups that Filter and Narrowed do not rule out
+	// Narrowed has the conditions that have followed from Sources, and have ruled some out. No row is tested by them.
+	Narrowed   []*expr.Expr
 	FieldBytes func(field int) float64
 	// Sample has a batch of the Sampled fields for each of some runs of rows, from all over those row groups.
 	Sample []*columnar.Batch

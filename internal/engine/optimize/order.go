@@ -41,6 +41,7 @@ type region struct {
 	links  []*link // that are not tested yet, in the text's order
 	// equal has the columns that will be equal in the end, and equated those that are so far.
 	equal, equated classes
+	keyColumns     []*expr.Expr         // that equal has
 	bytes          map[[2]*node]float64 // of joins that were considered
 }
 
@@ -63,6 +64,8 @@ type move struct {
 	parts [2]*node
 	keys  []*link
 	leaf  *leaf // or that which waits
+	// by is what that one's keys are compared with.
+	by []*expr.Expr
 }
 
 // gather takes the joins from n down apart.
@@ -105,6 +108,7 @@ func (r *region) addEquality(a, b *expr.Expr) {
 	l := &link{Expr: test(expr.OpEqual, a, b), needs: r.readBy(a, b), operands: [2][]*leaf{r.readBy(a), r.readBy(b)}}
 	if r.links = append(r.links, l); l.isPlain() {
 		r.equal.merge(a.Index, b.Index)
+		r.keyColumns = append(r.keyColumns, a, b)
 	}
 }
 
@@ -173,10 +177,34 @@ func (r *region) moves() (moves []*move) {
 	}
 	for _, l := range r.leaves {
 		if to := partOf(l.needs); l.waits != nil && to != nil {
-			moves = append(moves, &move{parts: [2]*node{to, l.part}, leaf: l})
+			moves = append(moves, &move{parts: [2]*node{to, l.part}, leaf: l, by: l.waits.keys[left]})
 		}
+		moves = append(moves, r.movesByEquals(l)...)
 	}
 	return append(r.keylessMoves(between, len(moves) == 0), moves...) // Of equal moves, one with a single row costs least.
+}
+
+// movesByEquals returns those of a leaf that waits to other parts, whose columns will equal its join's keys. One of those may be far smaller.
+func (r *region) movesByEquals(l *leaf) (moves []*move) {
+	j := l.waits
+	if j == nil || len(j.conditions) > 0 || len(j.keys[left]) == 0 || !all(j.keys[left], isColumn) {
+		return nil
+	}
+	candidates := mapped(j.keys[left], func(key *expr.Expr) []*expr.Expr {
+		return slices.DeleteFunc(slices.Clone(r.keyColumns), func(c *expr.Expr) bool { return r.equal.find(c.Index) != r.equal.find(key.Index) })
+	})
+	for _, part := range freeParts(r.readBy(candidates[0]...)) {
+		m := &move{parts: [2]*node{part, l.part}, leaf: l}
+		for _, equals := range candidates {
+			if i := slices.IndexFunc(equals, func(c *expr.Expr) bool { return r.has(part, c.Index) }); i >= 0 {
+				m.by = append(m.by, equals[i])
+			}
+		}
+		if len(m.by) == len(candidates) && part != partOf(l.needs) {
+			moves = append(moves, m)
+		}
+	}
+	return moves
 }
 
 // keylessMoves returns those between parts that have a condition and no equality. Unless one of the two is a single row,
@@ -244,7 +272,7 @@ func (r *region) joined(m *move) *node {
 		}
 	}
 	if conditions = safeFirst(r.withoutCopies(conditions)); m.leaf != nil {
-		n.kind, n.keys, n.conditions = m.leaf.waits.kind, m.leaf.waits.keys, m.leaf.waits.conditions
+		n.kind, n.keys, n.conditions = m.leaf.waits.kind, [2][]*expr.Expr{m.by, m.leaf.waits.keys[right]}, m.leaf.waits.conditions
 		return r.estimated(filtered(r.estimated(n), conditions))
 	}
 	// An equality that may fail is a key too, as it is in DuckDB. As a condition it could take quadratic time.

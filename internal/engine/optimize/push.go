@@ -12,6 +12,13 @@ type condition struct {
 	*expr.Expr
 	// hint says that a join above drops the rows that do not pass. It may make an outer join inner, and is not worth testing.
 	hint bool
+	// among, of a hint that a key IS NOT NULL, is the other key of that join, if it comes straight from a scan.
+	among *expr.Expr
+}
+
+func (c condition) as(e *expr.Expr) condition {
+	c.Expr = e
+	return c
 }
 
 func required(list []*expr.Expr) []condition {
@@ -45,6 +52,7 @@ func (o *optimizer) push(n *node, conditions []condition) *node {
 	if o.unwanted { // Scripts ask for no rows to learn the columns. Nothing is read then.
 		conditions = []condition{{Expr: expr.Bool(false)}}
 	}
+	defer func() { n.empty = nil }() // It has more conditions then.
 	return n.traits().push(o, n, conditions)
 }
 
@@ -62,13 +70,14 @@ func (o *optimizer) passes(n *node, e *expr.Expr) bool {
 // pushThrough is push for any node of one input that has no conditions of its own.
 func (o *optimizer) pushThrough(n *node, conditions []condition) *node {
 	below, conditions := divide(conditions, func(e *expr.Expr) bool { return o.passes(n, e) })
-	n.inputs[0] = o.push(n.inputs[0], mapped(below, func(c condition) condition { return condition{o.inline(n, c.Expr), c.hint} }))
+	n.inputs[0] = o.push(n.inputs[0], mapped(below, func(c condition) condition { return c.as(o.inline(n, c.Expr)) }))
 	return filtered(n, tested(conditions))
 }
 
 func (o *optimizer) pushScan(n *node, conditions []condition) *node {
 	n.conditions = tested(conditions)
 	n.scan.Filter = o.inline(n, expr.And(n.conditions...))
+	o.noteSources(n, conditions)
 	return n
 }
 
@@ -83,9 +92,22 @@ func (o *optimizer) pushUnion(n *node, conditions []condition) *node {
 	scope, _ := n.together()
 	below, conditions := divide(conditions, func(e *expr.Expr) bool { return scope == eachRow && o.afford(terms(e)*(len(n.inputs)-1)) })
 	for i, in := range n.inputs {
-		n.inputs[i] = o.push(in, mapped(below, func(c condition) condition { return condition{n.inBranch(i, c.Expr), c.hint} }))
+		n.inputs[i] = o.push(in, mapped(below, func(c condition) condition { return c.as(n.inBranch(i, c.Expr)) }))
 	}
+	o.dropEmptyInputs(n)
 	return filtered(n, tested(conditions))
+}
+
+// dropEmptyInputs leaves a union one at least. Each would take steps.
+func (o *optimizer) dropEmptyInputs(n *node) {
+	for i := len(n.inputs) - 1; i >= 0 && len(n.inputs) > 1; i-- {
+		if n.inputs[i].isEmpty() {
+			n.inputs, n.branches = slices.Delete(n.inputs, i, i+1), slices.Delete(n.branches, i, i+1)
+		}
+	}
+	for i, c := range n.made {
+		o.columns[c.Index].value = n.branches[0][i]
+	}
 }
 
 func (o *optimizer) pushSort(n *node, conditions []condition) *node {
@@ -223,7 +245,7 @@ func (o *optimizer) sink(conditions []condition, in *node, givenAll bool, below 
 	*below = append(*below, moved...)
 	for _, c := range stayed {
 		if part := o.implied(in, c.Expr); part != nil && o.afford(terms(part)) {
-			*below, o.originals[part] = append(*below, condition{part, c.hint}), c.Expr
+			*below, o.originals[part] = append(*below, condition{Expr: part, hint: c.hint}), c.Expr
 		}
 	}
 	return stayed
@@ -250,8 +272,8 @@ func (o *optimizer) acrossKeys(n *node, side int, below [2][]condition) []condit
 		if !o.afford(terms(key) + len(below[1-side])) {
 			break
 		}
-		own = append(own, condition{test(expr.OpNot, test(expr.OpIsNull, key)), true})
 		other := n.keys[1-side][i]
+		own = append(own, condition{test(expr.OpNot, test(expr.OpIsNull, key)), true, o.ofScan(other)})
 		if other.Op != expr.OpColumn || !key.Type.IsExact() || key.MayFail() {
 			continue
 		}

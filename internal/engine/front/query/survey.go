@@ -23,7 +23,6 @@ const (
 
 // survey returns a table for each scan, without the row groups that its filter rules out, and tells the scans what those hold.
 func survey(ctx context.Context, tables map[string]*table.Table, scans []*optimize.Scan) (pruned []*table.Table, err error) {
-	var windows []func(context.Context) error
 	for _, s := range scans {
 		t := tables[s.Table].Clone()
 		for _, field := range s.Sampled {
@@ -37,11 +36,19 @@ func survey(ctx context.Context, tables map[string]*table.Table, scans []*optimi
 		if s.Enough > 0 {
 			t.KeepFirst(s.Enough)
 		}
+		pruned = append(pruned, t)
+	}
+	if err := narrow(ctx, tables, scans, pruned); err != nil {
+		return nil, err
+	}
+	var windows []func(context.Context) error
+	for i, s := range scans {
+		t := pruned[i]
 		groups, err := spread(ctx, t)
 		if err != nil {
 			return nil, err
 		}
-		pruned, s.Rows, s.FieldBytes = append(pruned, t), float64(t.Rows), fieldBytes(groups)
+		s.Rows, s.FieldBytes = float64(t.Rows), fieldBytes(groups)
 		if len(s.Sampled) == 0 {
 			continue
 		}
@@ -54,12 +61,16 @@ func survey(ctx context.Context, tables map[string]*table.Table, scans []*optimi
 			})
 		}
 	}
+	return pruned, sideBySide(ctx, windows)
+}
+
+func sideBySide(ctx context.Context, all []func(context.Context) error) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
-	for _, read := range windows {
+	for _, read := range all {
 		reads.Go(func() error { return read(ctx) })
 	}
-	return pruned, reads.Wait()
+	return reads.Wait()
 }
 
 func prune(ctx context.Context, t *table.Table, filter *expr.Expr) error {
