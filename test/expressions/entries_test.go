@@ -38,6 +38,8 @@ var calls = map[expr.Op]string{
 	"&": "$i & $i", "|": "$i | $i;$k | 2 + 4 & 3", "xor": "@($i, $i)", "~": "~$i", "<<": "$i << $i;$i << 7", ">>": "$i >> $i;$i::HUGEINT >> 64",
 
 	"concat": "@($x, $x);@($s, 1, NULL)", "concat_ws": "@($s, $s, $s);@('-', $k, $b, $s)", "ends_with": "@($s, $s)", "contains": "@($s, $s);$k IN $l", "strlen": "@($s)",
+	"octet_length": "@('a\\x00'::BLOB)", "typeof": "@($x)",
+	"list_stddev_samp": "round(@([$k % 9, 2, NULL]), 9)", "list_var_samp": "round(@([$k % 9, 2, 7]), 9)",
 	"strpos": `"@"($s, $s);position($s IN $s)`, "left": "@($s, $k);@($s, $i)", "right": "@($s, $k);@($s, $i)",
 	"trim": "@($s);@($s, $s);trim(BOTH 'a' FROM $s);trim($s FROM $s)", "ltrim": "@($s);@($s, $s);trim(LEADING 'a' FROM $s)", "rtrim": "@($s);@($s, $s);trim(TRAILING FROM $s)",
 	"lpad": "@($s, $k, $s)", "rpad": "@($s, $k, $s)", "repeat": "@($s, $k)", "reverse": "@($s)", "translate": "@($s, $s, $s);@($s, 'abaé', 'éx')",
@@ -73,6 +75,8 @@ var calls = map[expr.Op]string{
 	"list_aggregate": "@($l, 'sum');@([$s, $s, $s], 'string_agg', '|');@([$x, $x], 'first');@($l, 'last');@([$k, $k, $k], 'quantile_cont', 0.3);@($l, 'list')",
 	"list_transform": "@($l, lambda x: x);@([$x, $x], lambda x, i: {x: x, i: i});@([$k, $k], lambda x: x + $k);@($l, lambda x, i: $l[i]);" +
 		"@(range($k % 5), lambda x: @(range(x), lambda y: x * y + $k));@([1, 2], lambda x: x * 2);[x || $s FOR x IN [$s, 'a'] IF x <> 'a'];[i FOR x, i IN $l IF x IS NULL]",
+	"list_reduce": "@([$k, $k, 3], lambda a, x: a // 2 + x // 2);@($l, lambda a, x, i: a + i, 0);@([$s, 'a'], lambda a, x: x || a, $s);@(range($k % 5), lambda a, x: a / (x + 1));" +
+		"@([$x, $x], lambda a, x: coalesce(a, x));@(range($k % 4), lambda a, x: list_append(a, @(a, lambda b, y: b + x * y, 1)), [2]::BIGINT[]);@([{d: $k}, {d: 1}], lambda a, x: {d: a.d // 2 + x.d})",
 	"list_filter": "@($l, lambda x: x IS NOT NULL);@([$x, $x], lambda x: x = $x);@($l, lambda x, i: i % 2);@([$k, 0], lambda x: x <> 0 AND 7 // x > 1)",
 	"list_slice":  "@($l, $k, $k);$l[$k:];$l[:$k];$s[$k:$k];$l[2:-1];$s[$k:]", "text[position]": "$s[$k]",
 	"flatten": "@([$l, $l, NULL])", "list_reverse": "@($l)", "range": "@($k % 50);@($k % 50, 7, $k)", "generate_series": "@($k % 50);@($k % 50, 7, $k)",

@@ -118,6 +118,20 @@ func (c *chunker) reserveFor(bytes int) {
 	}
 }
 
+// mark returns what is reserved, to which release goes back.
+func (c *chunker) mark() (m [2]int) {
+	if c != nil {
+		m = [2]int{c.bytes, len(c.holders)}
+	}
+	return m
+}
+
+func (c *chunker) release(to [2]int) {
+	if c != nil {
+		c.bytes, c.holders = to[0], c.holders[:to[1]]
+	}
+}
+
 func (c *chunker) rowsAtOnce() int {
 	if c == nil {
 		return chunkRows

@@ -13,9 +13,11 @@ const (
 	OpLambda    Op = "lambda"    // its one operand, for each element of a list
 	OpParameter Op = "parameter" // the element
 	OpPosition  Op = "position of the parameter"
+	OpSoFar     Op = "result so far" // of an OpReduce
 
 	OpTransform Op = "list_transform"
 	OpFilter    Op = "list_filter"
+	OpReduce    Op = "list_reduce"
 )
 
 // Lambda returns an operand for OpTransform or OpFilter. In its body, one column stands for the element, and another, unless that is nil, for its position.
@@ -63,6 +65,13 @@ func lambdaFunctions() []function {
 			Entry: Entry{Name: OpFilter, Aliases: []Op{"array_filter", "filter"}, Usage: "list_filter(list, lambda x[, position]: condition)", Meaning: Maps},
 			bind:  bindLambda, lazy: compiler.sieve, nulls: FirstOperand, guards: true, fails: neverFails,
 		},
+		{
+			Entry: Entry{
+				Name: OpReduce, Aliases: []Op{"array_reduce", "reduce"}, Usage: "list_reduce(list, lambda so_far, x[, position]: value[, first])",
+				About: "Without `first` it begins with the first element, and fails for an empty list", Meaning: Maps,
+			},
+			bind: taking(2, 3, bindReduce), lazy: compiler.reduce, nulls: FirstOperand, guards: true, fails: func(e *Expr) bool { return len(e.Args) == 2 },
+		},
 	}
 }
 
@@ -81,7 +90,9 @@ func bindLambda(f *function, args []*Expr) (e *Expr, err error) {
 	return e, err
 }
 
-func (e *Expr) isParameter() bool { return e.Op == OpParameter || e.Op == OpPosition }
+func (e *Expr) isParameter() bool {
+	return e.Op == OpParameter || e.Op == OpPosition || e.Op == OpSoFar
+}
 
 // uses reports whether e reads a parameter of some lambda around it.
 func (e *Expr) uses(lambda int) bool {
@@ -114,6 +125,7 @@ type spread struct {
 	rows   []int32 // of the lists
 	// For each element: its place in the lists' child, and which list has it.
 	places, owners []int32
+	soFar          *vector // of a reduction, which has one element of each list at a time
 }
 
 // spread returns the compiler for the body of a lambda.
@@ -167,6 +179,8 @@ func (s *spread) own(e *Expr) kernel {
 		return func(_ []columnar.Column, elements []int32) *vector {
 			return out.pick(s.lists.children[0].part(members), convert(mem.Resize(&places, len(elements)), s.places, elements))
 		}
+	case root.Op == OpSoFar:
+		return func(_ []columnar.Column, elements []int32) *vector { return out.pick(s.soFar.part(members), elements) }
 	case root.Op == OpPosition:
 		return func(_ []columnar.Column, elements []int32) *vector {
 			out.reset(BigInt, len(elements))

@@ -40,7 +40,7 @@ func listFunctions() []function {
 			}),
 		},
 		{
-			Entry: Entry{Name: "list_contains", Aliases: []Op{"list_has", "array_contains"}, Usage: "list_contains(list, x)", Meaning: Collects},
+			Entry: Entry{Name: "list_contains", Aliases: []Op{"list_has", "array_contains", "array_has"}, Usage: "list_contains(list, x)", Meaning: Collects},
 			bind:  bindSearch(Boolean), nulls: FirstOperand, fails: neverFails,
 			lazy: func(c compiler, e *Expr) kernel {
 				return c.strictly(e, func(out *vector, args []*vector) {
@@ -53,7 +53,7 @@ func listFunctions() []function {
 			},
 		},
 		{
-			Entry: Entry{Name: "list_position", Aliases: []Op{"array_position"}, Usage: "list_position(list, x)", About: "From 1, or NULL if it is not there", Meaning: Collects},
+			Entry: Entry{Name: "list_position", Aliases: []Op{"array_position", "list_indexof"}, Usage: "list_position(list, x)", About: "From 1, or NULL if it is not there", Meaning: Collects},
 			bind:  bindSearch(Integer), nulls: FirstOperand, fails: neverFails,
 			lazy: func(c compiler, e *Expr) kernel {
 				return strict(e.Type, func(out *vector, args []*vector) {
@@ -64,9 +64,9 @@ func listFunctions() []function {
 				}, c.compileAll(e.Args)...)
 			},
 		},
-		sortingList("list_sort", "NULLs come last", 1, false),
+		sortingList("list_sort", "NULLs come last", 1, false, "array_sort"),
 		sortingList("list_reverse_sort", "", -1, false),
-		sortingList("list_distinct", "Without NULLs, and in ascending order", 1, true),
+		sortingList("list_distinct", "Without NULLs, and in ascending order", 1, true, "array_distinct"),
 		{
 			Entry: Entry{
 				Name: "list_aggregate", Aliases: []Op{"list_aggr", "array_aggregate", "aggregate"}, Usage: "list_aggregate(list, 'name'[, parameter])",
@@ -75,7 +75,7 @@ func listFunctions() []function {
 			bind: taking(2, 3, bindListAggregate), rewritten: true,
 		},
 		ofElements("count"), ofElements("sum"), ofElements("avg"), ofElements("min"), ofElements("max"), ofElements("median"),
-		ofElements("bool_and"), ofElements("bool_or"), ofElements("any_value"), ofElements("string_agg"),
+		ofElements("bool_and"), ofElements("bool_or"), ofElements("any_value"), ofElements("string_agg"), ofElements("stddev_samp"), ofElements("var_samp"),
 	}
 }
 
@@ -226,7 +226,7 @@ func appendPlaces(places []int32, lists *vector, i int) []int32 {
 	return places
 }
 
-func sortingList(name Op, about string, direction int, distinct bool) function {
+func sortingList(name Op, about string, direction int, distinct bool, aliases ...Op) function {
 	kernel := func(*Expr) operation {
 		var places []int32
 		var sorted vector
@@ -253,7 +253,7 @@ func sortingList(name Op, about string, direction int, distinct bool) function {
 		}
 	}
 	return function{
-		Entry: Entry{Name: name, Usage: string(name) + "(list)", About: about, Meaning: Collects},
+		Entry: Entry{Name: name, Aliases: aliases, Usage: string(name) + "(list)", About: about, Meaning: Collects},
 		bind:  ofOneList(func(element Type) (Type, bool) { return ListOf(element), element.Ordered() }), kernel: kernel, fails: neverFails,
 	}
 }

@@ -61,6 +61,15 @@ func logicFunctions() []function {
 			Entry:  Entry{Name: "if", Usage: "if(condition, a, b)", Meaning: Expands},
 			expand: taking(3, 3, func(b Builder, args []*Expr) (*Expr, error) { return b.Case(args...) }),
 		},
+		{
+			Entry: Entry{Name: "typeof", Usage: "typeof(a)", About: "The name of its type, which cannot be a list, a struct or a map", Meaning: Ignores}, rewritten: true,
+			bind: taking(1, 1, func(_ *function, args []*Expr) (*Expr, error) {
+				if kind := args[0].Type.Kind; kind == Null || kind.isNested() {
+					return nil, nil
+				}
+				return constant(Type{Kind: Varchar}, args[0].Type.String()), nil
+			}),
+		},
 		extremeFunction("least", -1),
 		extremeFunction("greatest", 1),
 		{

@@ -33,7 +33,7 @@ func pathsOf(root *Expr, wanted [][]int) (paths [][]int) {
 			visit(e.Args[0], below(e.Index, wanted))
 		case e.Op == "length" && e.Args[0].Type.Kind == List:
 			visit(e.Args[0], partsOfList(nil))
-		case e.Op == OpTransform, e.Op == OpFilter:
+		case e.Op == OpTransform, e.Op == OpFilter, e.Op == OpReduce:
 			lambda := e.Args[1]
 			outer := ofParameter[lambda.Index]
 			ofParameter[lambda.Index] = nil
@@ -41,6 +41,10 @@ func pathsOf(root *Expr, wanted [][]int) (paths [][]int) {
 			parts := partsOfList(ofParameter[lambda.Index])
 			if ofParameter[lambda.Index] = outer; e.Op == OpFilter {
 				parts = append(parts, wanted...)
+			} else if e.Op == OpReduce && len(e.Args) == 2 {
+				parts = [][]int{{}}
+			} else if e.Op == OpReduce {
+				visit(e.Args[2], [][]int{{}})
 			}
 			visit(e.Args[0], parts)
 		default:

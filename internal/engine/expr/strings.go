@@ -44,6 +44,10 @@ func stringFunctions() []function {
 			forms: formOf(fixed(measuring(position)), BigInt, Varchar, Varchar), fails: neverFails,
 		},
 		{
+			Entry: Entry{Name: "octet_length", Usage: "octet_length(blob)", Meaning: Computes},
+			forms: formOf(fixed(rangeLengths), BigInt, Blob), fails: neverFails,
+		},
+		{
 			Entry: Entry{Name: "strlen", Usage: "strlen(text)", About: "Its bytes", Meaning: Computes},
 			forms: formOf(fixed(rangeLengths), BigInt, Varchar), fails: neverFails,
 		},

@@ -36,8 +36,24 @@ type WindowCall struct {
 	Value       *Expr `json:",omitempty"`
 	IgnoreNulls bool  `json:",omitempty"`
 	// Frame is that of an Aggregate or a NthValue: its first row and its last.
-	Frame [2]Bound `json:",omitzero"`
+	Frame   [2]Bound  `json:",omitzero"`
+	Exclude Exclusion `json:",omitempty"`
 }
+
+// IsOfWhole reports whether it is an aggregate of the whole partition.
+func (c *WindowCall) IsOfWhole() bool {
+	return c.Aggregate != nil && c.Frame == [2]Bound{} && c.Exclude == ""
+}
+
+// An Exclusion names the rows that a frame lacks, as they are written after EXCLUDE.
+type Exclusion string
+
+// The exclusions. Ties are the row's peers without the row itself.
+const (
+	ExcludeRow   Exclusion = "CURRENT ROW"
+	ExcludeGroup Exclusion = "GROUP"
+	ExcludeTies  Exclusion = "TIES"
+)
 
 // A Bound is one end of a frame. The zero value is the partition's.
 type Bound struct {
@@ -62,7 +78,7 @@ const (
 // SeesTies reports whether any result depends on the order among peers.
 func (w *Window) SeesTies() bool {
 	return slices.ContainsFunc(w.Calls, func(c *WindowCall) bool {
-		return c.Op == RowNumber || c.Op == Ntile || c.Op == NthValue || c.Frame[0].Unit == Rows || c.Frame[1].Unit == Rows
+		return c.Op == RowNumber || c.Op == Ntile || c.Op == NthValue || c.Frame[0].Unit == Rows || c.Frame[1].Unit == Rows || c.Exclude != ""
 	})
 }
 

@@ -25,8 +25,8 @@ func (c *cutter) lowerWindow(n *Node) {
 	}
 	w, size := &n.Window.Window, c.size(in)
 	rows, most := max(size.Rows, c.size(in.spine()[0]).Rows, in.spine()[0].Scan.Read), c.largestPartition(w, size)
-	switch isOfWhole := func(call *expr.WindowCall) bool { return call.Aggregate != nil && call.Frame == [2]expr.Bound{} }; {
-	case rows > min(most, tinyRows) && !slices.ContainsFunc(w.Calls, func(call *expr.WindowCall) bool { return !isOfWhole(call) }):
+	switch {
+	case rows > min(most, tinyRows) && !slices.ContainsFunc(w.Calls, func(call *expr.WindowCall) bool { return !call.IsOfWhole() }):
 		c.joinAggregates(n)
 	case n.Window.OnlyFirst && size.Rows > max(tinyRows, rowsToAFirst*n.Window.Partitions):
 		keepFirst(n)

@@ -71,6 +71,22 @@ func Map(op expr.Op, list, body, element, position *expr.Expr) (*expr.Expr, erro
 	return computed(e, results...), nil
 }
 
+// Reduce is Map for list_reduce. first is the value with which it begins, if it has one.
+func Reduce(list, body, soFar, element, position *expr.Expr, first ...*expr.Expr) (*expr.Expr, error) {
+	results := append([]*expr.Expr{body}, first...)
+	if len(first) == 0 {
+		results = append(results, element)
+	}
+	if err := asElements(results); err != nil {
+		return nil, err
+	}
+	e, err := expr.Call(expr.OpReduce, append([]*expr.Expr{list, expr.Reduction(results[0], soFar, element, position)}, results[1:1+len(first)]...)...)
+	if err != nil {
+		return nil, err
+	}
+	return computed(e, results...), nil
+}
+
 func untreated(op expr.Op) error {
 	return fmt.Errorf("%s is not supported, since it is not known what it does with a value's meaning", op)
 }

@@ -85,6 +85,9 @@ func isInAnyUnit(e *expr.Expr) bool {
 // Padded returns e as it is where it may also be NULL.
 func Padded(e *expr.Expr) *expr.Expr { return with(e, Of(e).Padded()) }
 
+// IsPlain reports whether a value means only what its type says.
+func IsPlain(e *expr.Expr) bool { return asElements([]*expr.Expr{e}) == nil }
+
 // As returns e with the meaning of another expression, whose values it has.
 func As(e, other *expr.Expr) *expr.Expr { return with(e, Of(other)) }
 

@@ -28,13 +28,42 @@ func (b *binder) members(value *term, names []string) *term {
 
 // withLambda is typeOf for a function whose second argument is one.
 func (b *binder) withLambda(t *term, g *grouping) *expr.Expr {
-	list, written := b.typeOf(t.args[0], g), t.args[1]
+	list := b.typeOf(t.args[0], g)
+	if f, _ := expr.Function(expr.Op(t.text)); f.Name == expr.OpReduce {
+		return b.reduced(t, g, list)
+	} else if len(t.args) > 2 || len(t.args[1].path) > 2 {
+		refuse(t.at, "%s takes a list and a lambda, which takes an element and may take its position too", t.text)
+	}
 	element, position := b.elementOf(t.at, list), b.newColumn(positionType)
-	outer := b.parameters
-	b.parameters = append(slices.Clip(outer), []*expr.Expr{element, position}[:len(written.path)]...)
-	body := b.typeOf(written.args[0], g)
-	b.parameters = outer
-	e, err := meaning.Map(expr.Op(t.text), list, body, element, position)
+	e, err := meaning.Map(expr.Op(t.text), list, b.body(t.args[1], g, element, position), element, position)
+	check(t.at, err)
+	return e
+}
+
+// body returns that of a lambda, which names the first of some parameters.
+func (b *binder) body(lambda *term, g *grouping, parameters ...*expr.Expr) *expr.Expr {
+	defer func(outer []*expr.Expr) { b.parameters = outer }(b.parameters)
+	b.parameters = append(slices.Clip(b.parameters), parameters[:len(lambda.path)]...)
+	return b.typeOf(lambda.args[0], g)
+}
+
+// reduced returns a list_reduce. As in DuckDB, its type is the common one of the first value and of what the lambda makes of that.
+func (b *binder) reduced(t *term, g *grouping, list *expr.Expr) *expr.Expr {
+	lambda := t.args[1]
+	if len(t.args) > 3 || len(lambda.path) < 2 || len(lambda.path) > 3 {
+		refuse(t.at, "write list_reduce(list, lambda so_far, x[, position]: value[, first])")
+	}
+	element, position := b.elementOf(t.at, list), b.newColumn(positionType)
+	first := mapped(t.args[2:], func(arg *term) *expr.Expr { return b.typeOf(arg, g) })
+	soFar := b.newColumn(append(slices.Clip(first), element)[0].Type)
+	body := b.body(lambda, g, soFar, element, position)
+	both, err := expr.Unify(soFar, expr.Column(0, body.Type))
+	if check(t.at, err); !both[0].Type.Equal(soFar.Type) {
+		b.spend(t.at, lambda.below+1)
+		soFar = b.newColumn(both[0].Type)
+		body = b.body(lambda, g, soFar, element, position)
+	}
+	e, err := meaning.Reduce(list, body, soFar, element, position, first...)
 	check(t.at, err)
 	return e
 }

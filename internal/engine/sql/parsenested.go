@@ -33,7 +33,7 @@ func (p *parser) argument() *term {
 	var names []string
 	if isName(p.peek()) && p.peekAt(1).key == "->" {
 		names = append(names, p.parameter())
-	} else if p.peek().key == "(" && p.peekAt(2).key == "," && p.peekAt(4).key == ")" && p.peekAt(5).key == "->" {
+	} else if ends := func(n int) bool { return p.peekAt(n).key == ")" && p.peekAt(n+1).key == "->" }; p.peek().key == "(" && p.peekAt(2).key == "," && (ends(4) || p.peekAt(4).key == "," && ends(6)) {
 		names = parenthesized(p, func() []string { return list(p, p.parameter) })
 	} else {
 		return p.expression()
@@ -45,9 +45,6 @@ func (p *parser) argument() *term {
 func (p *parser) parameter() string { return p.name("a name for the element").text }
 
 func lambda(at int, names []string, body *term) *term {
-	if len(names) > 2 {
-		refuse(at, "a lambda takes an element, and may take its position too")
-	}
 	return term{kind: lambdaTerm, at: at, path: names}.over(body)
 }
 

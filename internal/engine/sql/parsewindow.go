@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/engine/expr"
 )
 
 // A windowSpec is what follows OVER, or a name in WINDOW. One that has a name is filled in when its definition comes.
@@ -16,6 +17,7 @@ type windowSpec struct {
 	order     []orderItem
 	unit      string // ROWS, RANGE or GROUPS, or empty if it has no frame
 	bounds    [2]frameBound
+	exclude   expr.Exclusion
 }
 
 // A frameBound is UNBOUNDED or CURRENT ROW if it has no offset.
@@ -107,12 +109,22 @@ func (p *parser) windowSpec(w *windowSpec) {
 		if first, last := w.bounds[0], w.bounds[1]; first.direction > last.direction || first == (frameBound{direction: 1}) || last == (frameBound{direction: -1}) {
 			refuse(at, "this frame would end before it begins")
 		}
-		if p.skip("exclude") && !p.skip("no others") {
-			refuse(at, "EXCLUDE is not supported in a frame: combine the frames before and after the row")
+		if p.skip("exclude") {
+			w.exclude = p.exclusion()
 		}
 	}
 	p.expect(")")
 	w.defined = true
+}
+
+func (p *parser) exclusion() expr.Exclusion {
+	for _, e := range []expr.Exclusion{expr.ExcludeRow, expr.ExcludeGroup, expr.ExcludeTies} {
+		if p.accept(strings.ToLower(string(e))) {
+			return e
+		}
+	}
+	p.expect("no others")
+	return ""
 }
 
 func (p *parser) frameBound() (b frameBound) {
@@ -158,7 +170,7 @@ func (w *windowSpec) terms() (all []*term) {
 
 // form spells all of a resolved call but its terms.
 func (c *windowCall) form() string {
-	form := fmt.Sprint(c.ignoreNulls, c.operands, len(c.partition), c.unit, mapped(c.order, func(item orderItem) [2]bool { return [2]bool{item.descending, item.nullsFirst} }))
+	form := fmt.Sprint(c.ignoreNulls, c.operands, len(c.partition), c.unit, c.exclude, mapped(c.order, func(item orderItem) [2]bool { return [2]bool{item.descending, item.nullsFirst} }))
 	for _, b := range c.bounds {
 		form += fmt.Sprint(b.direction, b.offset != nil)
 	}
@@ -176,7 +188,7 @@ func (s *speller) window(t *term) {
 		s.write(before(i, space+"ORDER BY ", ", "), item.value, item.spelled)
 		space = " "
 	}
-	if w.unit != "" && (w.unit != "RANGE" || w.bounds != [2]frameBound{{direction: -1}, {}}) {
+	if w.unit != "" && (w.unit != "RANGE" || w.exclude != "" || w.bounds != [2]frameBound{{direction: -1}, {}}) {
 		if w.bounds == [2]frameBound{{direction: -1}, {direction: 1}} {
 			w.unit = "ROWS"
 		}
@@ -188,6 +200,9 @@ func (s *speller) window(t *term) {
 				s.write("UNBOUNDED")
 			}
 			s.write([]string{" PRECEDING", "CURRENT ROW", " FOLLOWING"}[b.direction+1])
+		}
+		if w.exclude != "" {
+			s.write(" EXCLUDE ", string(w.exclude))
 		}
 	}
 	s.write(")")

@@ -155,16 +155,33 @@ func (b *binder) groupingBits(t *term, g *grouping) *expr.Expr {
 }
 
 // overSets is g.over for grouping sets. Each row is joined with each set, and has NULL for the groups which that lacks.
-// If the calls can be rolled up, the rows are first grouped by all groups, so that far fewer are repeated.
+// If the calls can be rolled up, the rows are first grouped by all groups, so that far fewer are repeated. So they are if some
+// take one value with DISTINCT, and then by that value too.
 func (b *binder) overSets(at int, g *grouping, input Node) Node {
 	groups, calls := g.groups, g.aligned(input)
-	rollsUp := !slices.ContainsFunc(calls, func(c Call) bool { return c.Distinct || !c.RollsUp() && !isPlainMean(c) })
+	var distinct []*expr.Expr
+	rollsUp := !slices.ContainsFunc(calls, func(c Call) bool {
+		if !c.Distinct {
+			return !c.RollsUp() && !isPlainMean(c)
+		}
+		if distinct == nil {
+			distinct = c.Distinguished()
+		}
+		return c.Filter != nil || !slices.EqualFunc(distinct, c.Distinguished(), (*expr.Expr).Equal) || c.StateSize() != expr.FixedState
+	})
 	each := &grouping{}
 	var results []*expr.Expr
 	if rollsUp {
 		finest := &grouping{}
 		groups = b.addGroups(finest, groups)
-		results = mapped(calls, func(c Call) *expr.Expr { return b.rolledUp(at, c, finest, each) })
+		values := b.addGroups(finest, distinct)
+		results = mapped(calls, func(c Call) *expr.Expr {
+			if !c.Distinct {
+				return b.rolledUp(at, c, finest, each)
+			}
+			c.Aggregate = c.Rewrite(func(e *expr.Expr) *expr.Expr { return InTermsOf(e, distinct, values) })
+			return b.add(each, c)
+		})
 		input = &Aggregate{input, finest.groups, finest.calls, slices.Concat(finest.groupsOut, finest.callsOut)}
 	} else {
 		results = mapped(calls, func(c Call) *expr.Expr { return b.add(each, c) })
@@ -179,7 +196,7 @@ func (b *binder) overSets(at int, g *grouping, input Node) Node {
 	}
 	b.addGroup(each, has[len(groups)])
 	for i, c := range each.calls {
-		if each.calls[i].Aggregate = c.Rewrite(moved); !rollsUp { // A rollup ignores NULLs anyway.
+		if each.calls[i].Aggregate = c.Rewrite(moved); !rollsUp { // A rollup ignores NULLs anyway, as do the calls with a FixedState.
 			each.calls[i].Filter = expr.And(append([]*expr.Expr{isReal}, each.calls[i].Filter.Conjuncts()...)...)
 		}
 	}

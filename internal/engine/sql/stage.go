@@ -113,7 +113,7 @@ var countRows = expr.Aggregate{Op: "count"}
 func (u use) scalar() *expr.Expr {
 	if u.borrowed == nil && hasOneRow(u.rows) {
 		u.join(u.rows, nil)
-		return meaning.Padded(u.selects[0])
+		return u.ofAllRows(meaning.Padded(u.selects[0]))
 	}
 	selected := []*expr.Expr{u.selected()}
 	if u.first && u.order != nil {
@@ -127,11 +127,25 @@ func (u use) scalar() *expr.Expr {
 	if u.borrowed != nil { // Only the rows that an outer row asks for must be single.
 		return value
 	}
-	// The outer query gets a plain column. That cannot fail, so it can be a key and its conditions can move.
-	j := u.stage.joins[len(u.stage.joins)-1]
-	checked := u.project(j.Right, []*expr.Expr{value})
-	j.Right = checked
-	return checked.Out[0]
+	return u.ofAllRows(value)
+}
+
+// ofAllRows computes a value before the last join, which gives one row to all. The outer query
+// then gets a plain column, which cannot fail, so that it can be a key and its conditions can move.
+func (u use) ofAllRows(value *expr.Expr) *expr.Expr {
+	before := func(e *expr.Expr) *expr.Expr {
+		j := u.stage.joins[len(u.stage.joins)-1]
+		rows := u.project(j.Right, []*expr.Expr{e})
+		j.Right = rows
+		return rows.Out[0]
+	}
+	switch {
+	case value.Type.Kind == expr.List && meaning.IsPlain(value):
+		return expr.Unfolded(before(expr.Whole(value)), value.Type)
+	case value.Op == expr.OpColumn:
+		return value
+	}
+	return before(value)
 }
 
 // hasOneRow reports whether a node gives exactly one, whatever the tables hold.

@@ -91,7 +91,7 @@ func (b *binder) typeOf(t *term, g *grouping) *expr.Expr {
 	case t.kind == columnTerm:
 		refuse(t.at, "the column %q must be in GROUP BY, or within an aggregate", t.text)
 	}
-	if t.kind == functionTerm && len(t.args) == 2 && t.args[1].kind == lambdaTerm {
+	if t.kind == functionTerm && len(t.args) >= 2 && t.args[1].kind == lambdaTerm {
 		return b.withLambda(t, g)
 	}
 	args := make([]*expr.Expr, len(t.args))

@@ -108,11 +108,11 @@ func (w windowed) value() *expr.Expr {
 	case expr.Ntile:
 		return w.add(&expr.WindowCall{Op: op, Type: positionType, N: w.count(args[0], 1)})
 	case "first_value":
-		return w.nth(w.typed(args[0], w.g), 1, w.frame())
+		return w.nth(w.typed(args[0], w.g), 1, w.frame(), t.window.exclude)
 	case "last_value":
-		return w.nth(w.typed(args[0], w.g), -1, w.frame())
+		return w.nth(w.typed(args[0], w.g), -1, w.frame(), t.window.exclude)
 	case expr.NthValue:
-		return w.nth(w.typed(args[0], w.g), w.count(args[1], 1), w.frame())
+		return w.nth(w.typed(args[0], w.g), w.count(args[1], 1), w.frame(), t.window.exclude)
 	case "lag", "lead":
 		return w.shifted(args)
 	}
@@ -128,11 +128,11 @@ func (w windowed) count(t *term, least int64) int64 {
 	return min(n, noLimit)
 }
 
-func (w windowed) nth(value *expr.Expr, n int64, frame [2]expr.Bound) *expr.Expr {
+func (w windowed) nth(value *expr.Expr, n int64, frame [2]expr.Bound, exclude expr.Exclusion) *expr.Expr {
 	if value.Type.Kind == expr.Interval {
 		refuse(w.t.at, "an interval can only be added to a date or a timestamp, or subtracted from one")
 	}
-	call := &expr.WindowCall{Op: expr.NthValue, Type: groupType(value), N: n, Value: cast(w.t.at, value, value.Type), IgnoreNulls: w.t.window.ignoreNulls, Frame: frame}
+	call := &expr.WindowCall{Op: expr.NthValue, Type: groupType(value), N: n, Value: cast(w.t.at, value, value.Type), IgnoreNulls: w.t.window.ignoreNulls, Frame: frame, Exclude: exclude}
 	return meaning.Padded(w.add(call))
 }
 
@@ -151,7 +151,7 @@ func (w windowed) shifted(args []*term) *expr.Expr {
 	} else if n < 0 {
 		frame = [2]expr.Bound{{}, {Unit: expr.Rows, Offset: -1}}
 	}
-	found := w.nth(value, n, frame)
+	found := w.nth(value, n, frame, "")
 	if len(args) < 3 {
 		return found
 	}
@@ -162,7 +162,7 @@ func (w windowed) shifted(args []*term) *expr.Expr {
 	if w.t.window.ignoreNulls {
 		return call(w.t.at, "coalesce", found, otherwise)
 	}
-	return choice(w.t.at, w.nth(expr.Bool(true), n, frame), found, otherwise)
+	return choice(w.t.at, w.nth(expr.Bool(true), n, frame, ""), found, otherwise)
 }
 
 func (w windowed) aggregate() *expr.Expr {
@@ -174,16 +174,17 @@ func (w windowed) aggregate() *expr.Expr {
 	}
 	a, result := w.aggregateOf(&t, w.g, order)
 	if t.call.distinct { // It takes the first row that has each value.
-		if frame[0].Unit != expr.Unbounded || frame[1].Unit == expr.Rows {
-			refuse(t.at, "with DISTINCT, a frame must begin with UNBOUNDED PRECEDING, and cannot end with a count of ROWS")
+		if frame[0].Unit != expr.Unbounded || frame[1].Unit == expr.Rows || t.window.exclude != "" {
+			refuse(t.at, "with DISTINCT, a frame must begin with UNBOUNDED PRECEDING, and can neither end with a count of ROWS nor have an EXCLUDE")
 		}
 		alike := expr.Window{Partition: slices.Concat(w.over.Partition, a.Distinguished(), a.Filter.Conjuncts()), Order: w.over.Order}
 		a.Filter = expr.And(append(a.Filter.Conjuncts(), call(t.at, expr.OpEqual, w.addWindowCall(&w.early, alike, rowNumber()), number(1)))...)
 	}
-	if frame == [2]expr.Bound{} {
+	bound := &expr.WindowCall{Aggregate: a, Type: a.Type, Frame: frame, Exclude: t.window.exclude}
+	if bound.IsOfWhole() {
 		w.over.Order = nil
 	}
-	return meaning.Padded(result(w.add(&expr.WindowCall{Aggregate: a, Type: a.Type, Frame: frame})))
+	return meaning.Padded(result(w.add(bound)))
 }
 
 func (w windowed) frame() (frame [2]expr.Bound) {

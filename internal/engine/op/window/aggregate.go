@@ -9,10 +9,14 @@ import (
 
 // summing is the scratch space of an aggregate. Its groups are first pieces, which lie between the edges of frames, and then sums of those.
 type summing struct {
-	cuts           []int32
-	frames         [][2]int32
+	// rows has one for each frame of a run, and frames one part of those.
+	rows   []int32
+	frames [][2]int32
+	cuts   []int32
+	// finish has the group of each frame. into and from are the additions of states that are still to be made. The next group is unused.
 	groups, finish []int32
 	into, from     []int32
+	unused         int32
 }
 
 // aggregate computes one for each frame that differs from the one before.
@@ -20,28 +24,21 @@ func (c *call) aggregate(s *stretch, room int) error {
 	// A run of frames takes as long as the entries that it spans, so it has at least one frame for each few of those.
 	// With states that keep all their rows, it has as many as hold mostKept.
 	const leastFrames, entriesToAFrame, mostKept = 2048, 4, 1 << 16
-	keepsRows := c.Aggregate.StateSize() == expr.AllRowsState
+	u, keepsRows := &c.sums, c.Aggregate.StateSize() == expr.AllRowsState
+	starts, ends := c.parts[0][0], c.parts[len(c.parts)-1][1]
 	for i, done := 0, int32(0); i < len(c.places); {
-		frames, most, kept := c.sums.frames[:0], max(leastFrames, int(c.edges[1][i]-c.edges[0][i])/entriesToAFrame), 0
+		rows, most, kept := u.rows[:0], max(leastFrames, int(ends[i]-starts[i])/entriesToAFrame), 0
 		for ; i < len(c.places); i++ {
-			if frame := [2]int32{c.edges[0][i], c.edges[1][i]}; len(frames) == 0 || frame != frames[len(frames)-1] {
-				if len(frames) == most || keepsRows && kept > mostKept {
+			if len(rows) == 0 || c.differsFromTheLast(i) {
+				if len(rows) == most || keepsRows && kept > mostKept {
 					break
 				}
-				frames, kept = append(frames, frame), kept+int(frame[1]-frame[0])
+				rows, kept = append(rows, int32(i)), kept+int(ends[i]-starts[i])
 			}
-			c.places[i] = done + int32(len(frames)-1)
+			c.places[i] = done + int32(len(rows)-1)
 		}
-		c.sums.frames, done = frames, done+int32(len(frames))
-		c.states.Reset()
-		sum := c.bySuffixes
-		if keepsRows {
-			sum = c.oneByOne
-		}
-		if err := sum(s); err != nil {
-			return err
-		}
-		if err := c.states.Finish(c.results.Columns, c.sums.finish); err != nil {
+		u.rows, done = rows, done+int32(len(rows))
+		if err := c.sumRun(s, keepsRows); err != nil {
 			return err
 		}
 		if keepsRows && c.results.Size() > room {
@@ -49,6 +46,51 @@ func (c *call) aggregate(s *stretch, room int) error {
 		}
 	}
 	return nil
+}
+
+func (c *call) differsFromTheLast(row int) bool {
+	for i := range c.parts {
+		if p := &c.parts[i]; p[0][row] != p[0][row-1] || p[1][row] != p[1][row-1] {
+			return true
+		}
+	}
+	return false
+}
+
+// sumRun appends the results of a run of frames.
+func (c *call) sumRun(s *stretch, keepsRows bool) error {
+	u, sum := &c.sums, c.bySuffixes
+	if keepsRows {
+		sum = c.oneByOne
+	}
+	c.states.Reset()
+	u.into, u.from, u.finish, u.unused = u.into[:0], u.from[:0], u.finish[:0], 0
+	for _, part := range c.parts {
+		for i := range mem.Resize(&u.frames, len(u.rows)) {
+			u.frames[i] = [2]int32{part[0][u.rows[i]], part[1][u.rows[i]]}
+		}
+		if err := sum(s); err != nil {
+			return err
+		}
+	}
+	if keepsRows {
+		return c.states.Finish(c.results.Columns, expr.All(len(u.rows)))
+	}
+	for frame := 0; frame < len(u.rows) && len(c.parts) > 1; frame++ {
+		for part := frame; part < len(u.finish); part += len(u.rows) {
+			u.absorb(u.unused, u.finish[part])
+		}
+		u.finish[frame], u.unused = u.unused, u.unused+1
+	}
+	c.states.Grow(int(u.unused))
+	if err := c.states.Absorb(u.into, u.from); err != nil {
+		return err
+	}
+	return c.states.Finish(c.results.Columns, u.finish[:len(u.rows)])
+}
+
+func (u *summing) absorb(into, from int32) {
+	u.into, u.from = append(u.into, into), append(u.from, from)
 }
 
 // add adds the entries between each two cuts to a group. Those are numbered from first.
@@ -78,7 +120,6 @@ func (c *call) add(s *stretch, cuts []int32, first int32) error {
 
 func (c *call) oneByOne(s *stretch) error {
 	c.states.Grow(len(c.sums.frames))
-	c.sums.finish = append(c.sums.finish[:0], expr.All(len(c.sums.frames))...)
 	for group, frame := range c.sums.frames {
 		if err := c.add(s, frame[:], int32(group)); err != nil {
 			return err
@@ -92,38 +133,37 @@ func (c *call) oneByOne(s *stretch) error {
 func (c *call) bySuffixes(s *stretch) error {
 	u := &c.sums
 	u.cut()
-	groups := int32(len(u.cuts)) // The last is of no piece, and stays empty.
-	c.states.Grow(int(groups))
-	if err := c.add(s, u.cuts, 0); err != nil {
+	base := u.unused
+	u.unused += int32(len(u.cuts))
+	empty := u.unused - 1 // It is of no piece.
+	c.states.Grow(int(u.unused))
+	if err := c.add(s, u.cuts, base); err != nil {
 		return err
 	}
-	u.into, u.from, u.finish = u.into[:0], u.from[:0], u.finish[:0]
-	absorb := func(into, from int32) { u.into, u.from = append(u.into, into), append(u.from, from) }
 	var pivot, running, reached int32
 	for _, frame := range u.frames {
-		first, end := frame[0], frame[1]
+		first, end := base+frame[0], base+frame[1]
 		if first == end {
-			u.finish = append(u.finish, int32(len(u.cuts)-1))
+			u.finish = append(u.finish, empty)
 			continue
 		}
 		if first >= pivot {
 			for piece := end - 2; piece >= first; piece-- {
-				absorb(piece, piece+1)
+				u.absorb(piece, piece+1)
 			}
-			pivot, reached, running, groups = end, end, groups, groups+1
+			pivot, reached, running, u.unused = end, end, u.unused, u.unused+1
 		}
 		for ; reached < end; reached++ {
-			absorb(running, reached)
+			u.absorb(running, reached)
 		}
 		if end > pivot {
-			absorb(groups, first)
-			absorb(groups, running)
-			first, groups = groups, groups+1
+			u.absorb(u.unused, first)
+			u.absorb(u.unused, running)
+			first, u.unused = u.unused, u.unused+1
 		}
 		u.finish = append(u.finish, first)
 	}
-	c.states.Grow(int(groups))
-	return c.states.Absorb(u.into, u.from)
+	return nil
 }
 
 // cut lists the distinct edges of the frames in order, and makes each frame a range of the pieces between them.

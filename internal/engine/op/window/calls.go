@@ -20,10 +20,15 @@ type call struct {
 	results *columnar.Batch
 	places  []int32
 
-	edges   [2][]int32
+	// parts are the ranges of entries that make up each row's frame, in order. There is one unless it excludes some.
+	parts   []ranges
 	scratch []int32
+	picked  []int32
 	sums    summing
 }
+
+// ranges has the first entry and the end for each row. Neither falls from one row to the next.
+type ranges [2][]int32
 
 func newCall(written *expr.WindowCall, order []expr.SortKey, in *columnar.Schema) (*call, error) {
 	c := &call{WindowCall: written, results: columnar.NewBatch(columnar.SchemaOf(written.Type.Field("result")))}
@@ -50,18 +55,41 @@ func (c *call) compute(s *stretch, room int) error {
 		c.rank(s)
 		return nil
 	}
-	for end := range c.edges {
-		if err := s.edges(mem.Resize(&c.edges[end], len(c.places)), &c.frame[end], s.first); err != nil {
+	frames := &mem.Resize(&c.parts, map[expr.Exclusion]int{"": 1, expr.ExcludeRow: 2, expr.ExcludeGroup: 2, expr.ExcludeTies: 3}[c.Exclude])[0]
+	for end := range frames {
+		if err := s.edges(mem.Resize(&frames[end], len(c.places)), &c.frame[end], s.first); err != nil {
 			return err
 		}
 	}
-	for i, from := range c.edges[0] {
-		c.edges[1][i] = max(c.edges[1][i], from)
+	for i, from := range frames[0] {
+		frames[1][i] = max(frames[1][i], from)
+	}
+	if c.Exclude != "" {
+		c.exclude(s)
 	}
 	if c.Aggregate != nil {
 		return c.aggregate(s, room)
 	}
 	return c.pick(s)
+}
+
+// exclude divides the first part into what comes before the excluded rows, perhaps the row itself, and what comes after them.
+func (c *call) exclude(s *stretch) {
+	for part := 1; part < len(c.parts); part++ {
+		mem.Resize(&c.parts[part][0], len(c.places))
+		mem.Resize(&c.parts[part][1], len(c.places))
+	}
+	before, itself, after := c.parts[0], c.parts[1], c.parts[len(c.parts)-1]
+	for i, end := range before[1] {
+		within := func(entry int32) int32 { return min(max(entry, before[0][i]), end) }
+		row := int32(s.first + i)
+		from, to := row, row+1
+		if c.Exclude != expr.ExcludeRow {
+			from, to = s.peers.around(int(row))
+		}
+		itself[0][i], itself[1][i] = within(row), within(row+1)
+		before[1][i], after[0][i], after[1][i] = within(from), within(to), end
+	}
 }
 
 func (c *call) rank(s *stretch) {
@@ -124,21 +152,30 @@ func (c *call) pick(s *stretch) error {
 	if err != nil {
 		return err
 	}
-	from, to, last := 0, 0, -1
-	rows := c.edges[0][:0] // It is never ahead of the edges that are still needed.
+	var counted [3][2]int // the ranges of entries, by part
+	rows, last := c.picked[:0], -1
+	defer func() { c.picked = rows }()
 	for i := range c.places {
-		for from < len(entries) && entries[from] < c.edges[0][i] {
-			from++
+		at, left := -1, max(c.N, -c.N)
+		for turn := 0; turn < len(c.parts) && at < 0; turn++ {
+			part := turn + mem.Bit(c.N < 0)*(len(c.parts)-1-2*turn)
+			r := &counted[part]
+			for end := range r {
+				for r[end] < len(entries) && entries[r[end]] < c.parts[part][end][i] {
+					r[end]++
+				}
+			}
+			switch n := int64(r[1] - r[0]); {
+			case left > n:
+				left -= n
+			case c.N < 0:
+				at = r[1] - int(left)
+			default:
+				at = r[0] + int(left) - 1
+			}
 		}
-		for to < len(entries) && entries[to] < c.edges[1][i] {
-			to++
-		}
-		if c.places[i] = 0; max(c.N, -c.N) > int64(to-from) {
+		if c.places[i] = 0; at < 0 {
 			continue
-		}
-		at := from + int(c.N) - 1
-		if c.N < 0 {
-			at = to + int(c.N)
 		}
 		if at != last {
 			rows, last = append(rows, s.rows[entries[at]]), at
