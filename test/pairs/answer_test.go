@@ -44,6 +44,9 @@ func (j *job) operands() (both [2]string) {
 		if j.twice && j.first && names[i] == "large" {
 			names[i] = "(SELECT large.* FROM large FULL JOIN (SELECT id AS again FROM small) a ON g * 9 = again)"
 		}
+		if j.aim == unnesting && names[i] == "large" { // A row gives up to three.
+			names[i] = "(SELECT large.* REPLACE ((g + n)::INT AS g) FROM large, unnest(range(id % 4)) u(n))"
+		}
 		if both[i] = names[i] + alias; filters[i] != "" {
 			both[i] = fmt.Sprintf("(SELECT * FROM %s t WHERE %s)%s", names[i], filters[i], alias)
 		}
@@ -93,6 +96,9 @@ func (j *job) unsorted() string {
 		return fmt.Sprintf("SELECT j.*, again.id AS again FROM (%s) j FULL JOIN (SELECT id FROM small) again ON coalesce(j.g, 1) * 9 = again.id", j.joined())
 	case j.aim == earlyGrouping:
 		return fmt.Sprintf("SELECT id%s AS id, count(*) AS n, sum(g%s)::BIGINT AS total, min(id%[2]s) AS least, max(id%[2]s) AS most, count(g%[2]s) AS known FROM (%s) j GROUP BY 1", small, large, j.joined())
+	case j.then == windows:
+		partition := map[bool]string{true: "g < 900", false: "g"}[j.aim == segments]
+		return fmt.Sprintf("SELECT *, rank() OVER w AS place, lag(k, 2) OVER w AS before, (sum(g) OVER w)::BIGINT AS total FROM (%s) j WINDOW w AS (PARTITION BY %s ORDER BY id)", j.joined(), partition)
 	case j.then == groups:
 		other := ""
 		if len(j.large.others) > 0 {

@@ -24,7 +24,7 @@ type table struct {
 type job struct {
 	aim          path
 	large, small table
-	// how is empty if the query reads only the large table. then is groups, sorts or empty.
+	// how is empty if the query reads only the large table. then is groups, sorts, windows or empty.
 	how, then   kind
 	largeIsLeft bool
 	isSQL       bool
@@ -135,6 +135,10 @@ func (j *job) shape(r *rand.Rand) {
 			j.memory, j.small.others, j.large.others = scarce, texts(12), texts(10)
 			j.ranks, j.small.rows, j.large.rows = 3, 14_000, 20_000
 		}
+	case segments:
+		j.memory, j.large.rows = scarce, 20_000
+	case unnesting:
+		j.isSQL, j.memory = true, oneOf(r, j.memory, scarce)
 	case fallBack:
 		if j.plan, j.condition = join.PlanLookup, j.condition && j.how == inner; j.isSQL {
 			j.memory = scarce

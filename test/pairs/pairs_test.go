@@ -22,6 +22,7 @@ import (
 
 	"lockstep"
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
 	"lockstep/test/duck"
 )
@@ -133,6 +134,8 @@ func finish(ctx context.Context, r *rand.Rand, run lockstep.Job, program lockste
 			run.Workers, run.Memory = oneOf(r, run.Workers, 1, 2, 3, 5, 7, 9), oneOf(r, run.Memory, scarce, 64*plan.MiB, 256*plan.MiB, 2*plan.GiB)
 		case strings.Contains(fmt.Sprint(err), parquet.ErrLargePages.Error()) && run.Memory == scarce: // The job rightly asks for more.
 			run.Memory = 128 * plan.MiB
+		case f.job.then == windows && strings.Contains(fmt.Sprint(err), flow.ErrNoRoom.Error()) && run.Memory < f.job.memory: // Its partitions were left whole for larger workers.
+			run.Memory = f.job.memory
 		default:
 			return result, err
 		}

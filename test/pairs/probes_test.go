@@ -165,8 +165,11 @@ func (p *probes) readQuery(s *step, q *plan.Query) {
 		var lookups []*plan.Set
 		for _, o := range stage.Operators {
 			mark(s.kinds, groups, o.Merge != nil)
-			p.grouped = p.grouped || o.Merge != nil && stage.Sink.Spool != nil // The text groups only at its end.
-			mark(s.kinds, sorts, o.Sort != nil)
+			p.grouped = p.grouped || o.Merge != nil && stage.Sink.Spool != nil && p.job.then != windows // The text groups only at its end.
+			mark(s.kinds, sorts, o.Sort != nil && !slices.ContainsFunc(stage.Operators, func(o plan.Operator) bool { return o.Window != nil }))
+			mark(s.kinds, windows, o.Window != nil)
+			mark(s.paths, segments, o.Window != nil && o.Window.Segmented)
+			mark(s.paths, unnesting, o.Unnest != nil)
 			if o.Lookup != nil {
 				lookups = append(lookups, &q.Sets[o.Lookup.Set])
 			}

@@ -20,6 +20,8 @@ const (
 	anti   kind = "anti"
 	groups kind = "groups"
 	sorts  kind = "sorts"
+	// A window's step has a sort too.
+	windows kind = "windows"
 )
 
 // A path is one that the engine takes only for tables of some size and shape.
@@ -34,6 +36,8 @@ const (
 	broadcast     path = "broadcast"
 	spill         path = "spill"
 	fallBack      path = "fall back to a shuffle"
+	segments      path = "segments"
+	unnesting     path = "unnest"
 )
 
 // A recovery is a way in which the engine gets over a fault.
@@ -77,8 +81,13 @@ type pair struct {
 // The reasons for what is impossible are in journal/rare-paths-meet.md. A job that does such a thing fails the test.
 
 func (r route) isPossible() bool {
+	if r.kind == windows {
+		return r.path == slabs || r.path == spill || r.path == segments
+	}
 	switch r.path {
-	case slabs, broadcast, spill:
+	case segments:
+		return false
+	case slabs, broadcast, spill, unnesting:
 		return true
 	case sifting:
 		return slices.Contains([]kind{inner, left, right, semi, anti}, r.kind)
@@ -107,7 +116,11 @@ func routes() (all []route) {
 			}
 		}
 	}
-	return all
+	// These come last, so that the others keep their seeds.
+	for _, k := range kinds {
+		all = append(all, route{k, unnesting})
+	}
+	return append(all, route{windows, slabs}, route{windows, spill}, route{windows, segments})
 }
 
 // A tally counts the exact jobs in which each pair ran.

@@ -133,7 +133,7 @@ var outside = regexp.MustCompile(`a whole row|belongs to an outer query|two tabl
 
 func isOutside(q queries.Query, refusal error) bool {
 	if strings.Contains(refusal.Error(), "the limit of 256 tables") { // WITH tables that use each other can multiply that far.
-		return strings.HasPrefix(q.Text, "WITH") && strings.Count(q.Text, "FROM") > 16
+		return q.MostSources > sql.MaxTables
 	}
 	return q.Careless && outside.MatchString(refusal.Error())
 }

@@ -17,6 +17,7 @@ func TestGroupingBeforeAJoinChangesNoAnswer(t *testing.T) {
 			SELECT g, count(*) FILTER (WHERE n > 699), sum(d) FILTER (WHERE n IS NULL), min(d) FROM t JOIN u USING (k, name) GROUP BY g
 			SELECT t.k, count(*), count(s) FILTER (WHERE n IS NULL) FROM t RIGHT JOIN u ON t.k = u.k GROUP BY ALL
 			SELECT t.name, count(*), count(t.name) FROM t RIGHT JOIN u ON t.name = u.name GROUP BY ALL HAVING max(n) > 0
+			SELECT u.name, t.n % 2 AS odd, t.n, sum(d), count(*) FROM u LEFT JOIN (SELECT k, n // 500 AS n, d FROM t) t USING (k) GROUP BY ALL
 			SELECT DISTINCT name, g FROM t JOIN u USING (name)
 			SELECT * FROM u FULL JOIN (SELECT g AS k, max(n) AS m FROM u JOIN t USING (k) GROUP BY g) USING (k)
 			SELECT count(DISTINCT g), count(*), sum(n) FROM u LEFT JOIN t USING (k)

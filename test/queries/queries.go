@@ -3,6 +3,7 @@ package queries
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -18,6 +19,8 @@ type Query struct {
 	// Careless says that its names were drawn so that they clash, as those of aliases, columns and tables. So it may be
 	// wrong, or lie outside Lockstep's SQL. Any other query is within that, unless DuckDB refuses its types.
 	Careless bool
+	// MostSources is no fewer than its tables and subqueries, with each use of a WITH table written out.
+	MostSources int
 }
 
 // deepest is how many levels of subqueries there can be.
@@ -27,24 +30,36 @@ const deepest = 2
 func (g *Generator) Query() Query {
 	g.tables, g.careless, g.names, g.respellings = slices.Clone(g.stored), g.oneIn(3), 0, nil
 	var with []string
+	sources := map[string]int{}
 	for len(with) < 2 && g.oneIn(5) {
 		t, body := table{name: g.newName("w")}, g.query(1-len(with), nil)
 		if g.careless {
 			t.name = pick(g, t.name, "genes")
 		}
 		names := g.rename(body.columns)
-		t.columns = body.columns
+		t.columns, sources[t.name] = body.columns, mostSources(body.text, sources)
 		with, g.tables = append(with, t.name+names+" AS ("+body.text+")"), append(g.tables, t, t)
 	}
 	r := g.query(deepest, nil)
+	most := mostSources(r.text, sources)
 	if with != nil {
 		r.text = "WITH " + strings.Join(with, ", ") + "\n" + r.text
 	}
-	q := Query{Text: r.text, Ordered: r.ordered, Careless: g.careless}
+	q := Query{Text: r.text, Ordered: r.ordered, Careless: g.careless, MostSources: most}
 	for _, pair := range slices.Backward(g.respellings) { // A join is drawn after those inside it.
 		q.UsingKept = strings.ReplaceAll(cmp.Or(q.UsingKept, q.Text), pair[0], pair[1])
 	}
 	return q
+}
+
+var word = regexp.MustCompile(`\w+`)
+
+// mostSources bounds a text's tables, subqueries and windows, given those of each WITH table. A FROM may have a second after a comma.
+func mostSources(text string, with map[string]int) (n int) {
+	for _, w := range word.FindAllString(text, -1) {
+		n += with[strings.ToLower(w)] + map[string]int{"FROM": 2, "JOIN": 1, "OVER": 1, "unnest": 1}[w]
+	}
+	return n
 }
 
 // A result is a query and its columns, of which one is an integer with a name. Others may have no name to go by.

@@ -1,6 +1,7 @@
 package queries_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -128,7 +129,7 @@ func operandsOf(values []*expr.Expr) (all []string) {
 	for _, e := range values {
 		switch all = append(all, valueOf(e)); e.Op {
 		case expr.OpTrueIfFails:
-		case expr.OpCase, expr.OpAnd, expr.OpOr, expr.OpIn, "coalesce", expr.OpTransform, expr.OpFilter:
+		case expr.OpCase, expr.OpAnd, expr.OpOr, expr.OpIn, "coalesce", expr.OpTransform, expr.OpFilter, expr.OpReduce:
 			all = append(all, operandsOf(e.Args[:1])...)
 		default:
 			all = append(all, operandsOf(e.Args)...)
@@ -201,7 +202,8 @@ func windowOf(w *expr.Window, c *expr.WindowCall, columns []*expr.Expr) string {
 	for i := 0; unit == "ROWS" && w.SeesTies() && (c.Op == expr.RowNumber || c.N != 0 || c.Aggregate != nil) && i < len(columns); i++ { // so that all calls agree on ties
 		order = append(order, expr.SortKey{Value: columns[i]})
 	}
-	return fmt.Sprintf("%s OVER (PARTITION BY %s%s %s BETWEEN %s AND %s)", call, commas(append(valuesOf(w.Partition), "true")), orderOf(order), unit, bounds[0], bounds[1])
+	return fmt.Sprintf("%s OVER (PARTITION BY %s%s %s BETWEEN %s AND %s EXCLUDE %s)",
+		call, commas(append(valuesOf(w.Partition), "true")), orderOf(order), unit, bounds[0], bounds[1], cmp.Or(c.Exclude, "NO OTHERS"))
 }
 
 func callOf(c sql.Call) string {
@@ -246,6 +248,10 @@ func valueOf(e *expr.Expr) string {
 		return cast("NULL")
 	case expr.OpCast:
 		return cast(args[0])
+	case expr.OpWhole:
+		return valueOf(e.Args[0].Args[0])
+	case expr.OpUnfolded:
+		return args[0]
 	case expr.OpTryCast:
 		return "TRY_" + cast(args[0])
 	case expr.OpDistinct:
