@@ -134,6 +134,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [aggregates-without-order](aggregates-without-order.md): rows become records that sort, variances come from exact sums, and a quantile of a huge group takes two passes.
 - [subqueries-are-joins](subqueries-are-joins.md): subqueries, set operations and grouping sets are rewritten as joins and groupings, so the workers need no operator for them.
 - [nested-data](nested-data.md): a subquery over a row's own list becomes lambdas, and takes no join.
+- [sideways](sideways.md): the planner reads a small table whole, and its keys rule out row groups of a large one.
+- [sql-cliffs](sql-cliffs.md): outer joins by an inequality, nested `NOT IN`, grouping sets with `DISTINCT`, and a list that all rows have.
 - [windows](windows.md): a partition that is too large is cut into segments, which borrow summaries of each other.
 - [sql-sums-of-floats](sql-sums-of-floats.md): two fixed bins give the same bits in any order, for twice the time of plain addition.
 - [groups](groups.md): a table that finds a group by its hash and compares afterwards, and why combining shrinks but never stops.

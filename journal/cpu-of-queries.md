@@ -127,3 +127,27 @@ These are CPU-seconds of single runs on a busy machine, with TPC-H at scale 3 an
 
 TPC-H's geometric mean is then 1.98 times DuckDB 2.0's CPU, at a load of 80, and 11 queries are over 2. It was 1.84 earlier that day. So the goal of 1.2 is not met.
 The worst, 3.8 to 4.0, are those that DuckDB answers in under 0.4 s, which is what our lab takes to start.
+
+## A fourth look
+
+Profiles of all processes, with the kernel, over all 22 queries at scale 10 on 8 workers. Of 85 sampled CPU-seconds, 17 started the 22 jobs, 15 were Snappy, 12 page faults, 10 expressions and groups, and 4 broadcasts.
+The machine was busy, and the same job's time varied by a third with how cold its memory was. So a gain is given where one query shows it clearly.
+
+| Change | Seen in | Before | After |
+|---|---|--:|--:|
+| Parts of a plan that come out alike are one node | Query 15 | 4.8 | 3.7 |
+| A condition in every arm of an `OR` is tested once, and the arms select rows instead of computing booleans | Query 19 | 5.0 | 2.5 |
+| A join with a single row wins a tie, so that a filter comes before an anti join, which is then sifted | Query 22 | 3.9 | 2.3 |
+| Ranges, verdicts and bitmaps select rows in AVX2, two columns are compared in place, conjuncts learn their order, a filter leaves values in their dictionary, and a semi join's broadcast is only a bitmap (together) | Queries 3, 8 and 9, less system time | 3.4, 3.8, 7.8 | 2.7, 2.9, 7.1 |
+| Snappy takes a literal and the copy after it in one step | Four dictionaries of `lineitem`, MB/s | 1,320 to 1,500 | 2,000 to 2,390 |
+| An input is grouped before a join also by its other groups, and sooner if the other input adds wide columns | Sums of orders for each customer's name, address and comment | 23.5 | 10.1 |
+| Neighbours that are stored alike are hashed once | Query 18, less system time | 6.2 | 6.4: no gain seen |
+| Empty parts of a union are dropped | TPC-DS's 4, rounds | 25 | 11 |
+| A dictionary's entries keep their groups from batch to batch | A grouping over the many pairs of a range join | 7.0 | 3.5 |
+| A left, semi or anti join may go to any table whose columns will equal its keys | `burden` | 5.7 | 3.7 |
+
+**Sharing.** The first try shared a `WITH` table before filters were pushed down, and lost them. Now each use is planned by itself, and what has the same digest afterwards is shared, so nothing can be lost.
+The digest leaves out names and estimates. Uses that read different columns, as in query 11, are still computed twice.
+
+**Snappy.** A page of numbers is a literal of 1 to 3 bytes and a copy of the high bytes of an earlier number, over and over: 99% of the elements in those dictionaries.
+The kernel waited for two loads for each element, the tag and then its length from a table. It now has both tags in one word, and stores both as one blend.

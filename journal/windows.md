@@ -28,6 +28,8 @@ Two uses of one `WITH` table may read different columns, and would then number t
 which takes about three additions whatever its size. Nothing is subtracted, so `min`, exact sums of floats and variances all work in that way. Aggregates that keep all rows are computed for each frame anew.
 `count(DISTINCT x)` is a count of the rows that are first by another window, which is partitioned by `x` too.
 
+With `EXCLUDE`, a frame is two or three such ranges, whose sums are added. The excluded rows end where a segment's summaries are cut anyway.
+
 ## Options that were not built
 
 | Option | Why not |
