@@ -316,9 +316,8 @@ func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Sh
 	}
 	// The pace is that of the slowest rank, which must not be the measure of its own lateness.
 	task.Takes = min(round.Takes, duration(firstSlowdown*(p.loadingPartition()+p.Pace.Planned)))
-	if p.Progress.Planned.Final && p.Progress.Shape.Dispensable && task.WritesMuch && p.saved.LinkRate > 0 && !p.viaStore() && p.Progress.Stalled == 0 &&
-		round.Takes < schedule.RoundTime/2 && round.Takes.Seconds() < p.life()/8 {
-		task.SaveAfter = 2 * round.Takes
+	if task.WritesMuch {
+		task.SaveAfter = p.saveAfter()
 	}
 	// A build round's speed says too little about a probe round's to show a time left.
 	if probe := &p.Progress.Tables[skew.Probe]; p.Phase == probing && probe.Rounds > 0 && probe.Open == nil {
