@@ -34,8 +34,6 @@ type Task struct {
 
 	// WritesMuch says that each rank's Scanning is expected to fill several parts.
 	WritesMuch bool `json:",omitempty"`
-	// SaveAfter is for a round that should end the step sooner than that. Its buckets are saved only once it has lasted so long, or winds up.
-	SaveAfter time.Duration `json:",omitempty"`
 	// MaxRows is the job's limit on its output, or zero.
 	MaxRows int64 `json:",omitempty"`
 	// A worker that comes over LateStart into the round has others stand in while it gets its buckets. Zero means never.

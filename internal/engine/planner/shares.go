@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
@@ -189,16 +188,4 @@ func (t *sideTable) fetches(files []plan.Piece, z *plan.Sizes, atOnce bool) (pie
 		}
 	}
 	return pieces
-}
-
-// saveAfter returns a plan.Task's SaveAfter, for the round that was last planned. If that should soon end the step,
-// the buckets would only take the link from the output. A dead worker's can be fetched from their makers too.
-func (p *step) saveAfter() time.Duration {
-	const slack = 2
-	after, progress := duration(slack*p.Pace.Planned), &p.Progress
-	isSafe := progress.Shape.Dispensable && progress.Stalled == 0 && after < schedule.RoundTime*2/3 && after.Seconds() < p.life()/8
-	if !progress.Planned.Final || !isSafe || p.saved.LinkRate == 0 || p.saved.Directory || p.viaStore() {
-		return 0
-	}
-	return after
 }

@@ -316,9 +316,6 @@ func (p *step) planWork(round *lockstep.Plan, task *plan.Task) (shares []plan.Sh
 	}
 	// The pace is that of the slowest rank, which must not be the measure of its own lateness.
 	task.Takes = min(round.Takes, duration(firstSlowdown*(p.loadingPartition()+p.Pace.Planned)))
-	if task.WritesMuch {
-		task.SaveAfter = p.saveAfter()
-	}
 	// A build round's speed says too little about a probe round's to show a time left.
 	if probe := &p.Progress.Tables[skew.Probe]; p.Phase == probing && probe.Rounds > 0 && probe.Open == nil {
 		round.Left = round.Takes * time.Duration(rounds)

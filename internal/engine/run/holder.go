@@ -92,9 +92,6 @@ func (h *holder) do(ctx context.Context) error {
 		}
 		err := h.buckets.Filled(ctx)
 		if err == nil {
-			waiting, cancel := context.WithDeadline(ctx, h.began.Add(h.SaveAfter))
-			h.orders.await(waiting, func(o *plan.Orders) bool { return o.WindUp })
-			cancel()
 			err = h.save(ctx, func() bool {
 				<-built
 				return fits
