@@ -25,6 +25,8 @@ type rowDealer struct {
 	seals, sealedWeight, sealedTime float64
 	// A worker's last seal is often quick, since its parts go up side by side. Those so far took lastTime, for lastDue at their workers' paces.
 	lastTime, lastDue float64
+	// won counts the deals that were sealed.
+	won int
 }
 
 // A share is a range of positions, cut wherever any task has begun or ended.
@@ -43,8 +45,9 @@ type slice struct {
 	weight float64
 	// done says that the cover has it, and heavy that it is of a morsel that was weighed.
 	done, heavy bool
-	// losses counts the workers that have ended while they had it.
-	losses int
+	// losses counts the workers that have ended while they had it. It isSuspect once it may be what ends them.
+	losses    int
+	isSuspect bool
 	// As of the last estimate, it will be sealed at eta, and these workers have it.
 	eta     float64
 	holders []*worker
@@ -134,7 +137,7 @@ func weightOf(some []*slice) (weight float64) {
 	return weight
 }
 
-func (r *rowDealer) isToDo(s *slice) bool { return !s.done && (s.losses < mostLosses || r.isPatient()) }
+func (r *rowDealer) isToDo(s *slice) bool { return !s.done && (!s.isSuspect || r.isPatient()) }
 
 // recount brings a share's part of the sums up to date.
 func (r *rowDealer) recount(number int) {
@@ -169,7 +172,9 @@ func (r *rowDealer) sealed(w *worker, seal *Seal) {
 	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool {
 		has := t.share == seal.Share && seal.Units.Covers(plan.RangesOf(t.Span))
 		if has {
-			weight, own = weight+r.weightOf(t), !t.isDealt()
+			if weight, own = weight+r.weightOf(t), !t.isDealt(); !own {
+				r.won++
+			}
 		}
 		return has
 	})
@@ -216,7 +221,9 @@ func (r *rowDealer) drop(w *worker, lets func(*task) bool) {
 func (r *rowDealer) inherit(last *worker) queue {
 	for _, t := range last.tasks {
 		for _, s := range r.slicesOf(t) {
+			// Where workers die whatever they do, some work is bound to be unlucky.
 			s.losses++
+			s.isSuspect = s.losses >= 2*mostLosses || s.losses >= mostLosses && (r.counted == 0 || r.lost-s.losses < mostLosses)
 		}
 		r.recount(t.share)
 	}
@@ -245,6 +252,8 @@ type outlook struct {
 	takers []*worker
 	// anyQuick says that some live worker is not too slow.
 	anyQuick bool
+	// dealt counts the deals that workers have.
+	dealt int
 }
 
 // A worker that takes slowest times as long as is typical gets only work that does not hold the round up.
@@ -264,25 +273,28 @@ func (r *rowDealer) step(w *worker) (weight float64) {
 	return weight
 }
 
-// typicalPace returns the pace at which the live workers have sealed, or else all earlier ones.
-func (r *rowDealer) typicalPace() float64 {
-	var workers, speed float64
+// typicalPace returns the pace at which the live workers have sealed, or else all earlier ones, and the mean rate of the links of those.
+func (r *rowDealer) typicalPace() (pace, rate float64) {
+	var workers, speed, gauged float64
 	for _, w := range r.workers {
 		if w.isLive() && w.sealed > 0 {
-			workers, speed = workers+1, speed+w.sealed/max(w.busy, 1e-3)
+			workers, speed, gauged, rate = workers+1, speed+w.sealed/max(w.busy, 1e-3), gauged+min(w.rate, 1), rate+w.rate
 		}
 	}
 	if workers == 0 {
-		return r.sealedTime / max(r.sealedWeight, 1)
+		return r.sealedTime / max(r.sealedWeight, 1), 0
 	}
-	return workers / speed
+	return workers / speed, rate / max(gauged, 1)
 }
 
 // foresee works out when a worker will seal each of its tasks, and returns how many seals that takes at least.
 // A seal that is overdue is expected to be as late again.
-func (r *rowDealer) foresee(w *worker, typical float64) (seals int) {
+func (r *rowDealer) foresee(w *worker, typical, itsRate float64) (seals int) {
 	if w.pace, w.free = typical, 0; w.sealed > 0 {
 		w.pace = w.busy / w.sealed
+	}
+	if r.isSlow(w) {
+		w.pace = max(w.pace, typical*itsRate/w.rate)
 	}
 	if len(w.tasks) == 0 {
 		return 0
@@ -321,10 +333,14 @@ func (r *rowDealer) estimate() (o outlook) {
 			part.eta, part.holders = math.Inf(1), part.holders[:0]
 		}
 	}
-	o.pace = r.typicalPace()
+	pace, rate := r.typicalPace()
+	o.pace = pace
 	live, seals := 0, make([]int, len(r.workers))
 	for rank, w := range r.workers {
-		if seals[rank] = r.foresee(w, o.pace); w.isLive() {
+		if first := slices.IndexFunc(w.tasks, (*task).isDealt); first >= 0 {
+			o.dealt += len(w.tasks) - first
+		}
+		if seals[rank] = r.foresee(w, pace, rate); w.isLive() {
 			live, o.anyQuick = live+1, o.anyQuick || w.pace <= slowest*o.pace
 		}
 	}
@@ -351,7 +367,7 @@ func (r *rowDealer) estimate() (o outlook) {
 		depth = 3
 	}
 	for rank, w := range r.workers {
-		if w.room = depth - seals[rank]; w.isLive() && w.room > 0 {
+		if w.room = depth - seals[rank]; w.isLive() && w.room > 0 && (o.pace > 0 || !r.isSlow(w)) {
 			o.takers = append(o.takers, w)
 		}
 	}
@@ -371,7 +387,12 @@ func (r *rowDealer) deal() {
 	})
 	slices.SortFunc(o.late, func(a, b *slice) int { return cmp.Or(cmp.Compare(b.eta, a.eta), cmp.Compare(b.From, a.From)) })
 	misses, each := 0, len(o.takers)/max(len(o.late), 1)
+	// If all are late for want of cores or of the store, copies only add to that. So they begin with a few, and grow as they win.
+	copies := max(2*Helpers, len(r.workers)/8) + r.won - o.dealt
 	for _, s := range o.late {
+		if copies <= 0 && !math.IsInf(s.eta, 1) {
+			return
+		}
 		// A part is worth the requests for a file only if it takes about as long as they do.
 		parts := max(min(each, Helpers, int(2*s.weight*o.pace/r.dealCost())), 1)
 		if r.takerOf(&o, s, s.weight/float64(parts)) == nil {
@@ -388,6 +409,7 @@ func (r *rowDealer) deal() {
 			part := r.shares[s.share].of(span)[0]
 			if w := r.takerOf(&o, part, part.weight); w != nil {
 				r.give(w, part)
+				copies--
 			}
 		}
 		for _, w := range holders {
@@ -397,7 +419,10 @@ func (r *rowDealer) deal() {
 }
 
 // isSooner reports whether a copy that ends at some time is worth making.
-func isSooner(ends, eta float64) bool { return 1.25*ends+leastGain.Seconds() < eta }
+func isSooner(ends, eta float64) bool { return isClearlyLess(ends, eta-leastGain.Seconds()) }
+
+// isClearlyLess compares two estimates.
+func isClearlyLess(a, b float64) bool { return 1.25*a < b }
 
 // takerOf returns the worker that would be first to seal so much of a slice, if that is worth it.
 func (r *rowDealer) takerOf(o *outlook, s *slice, weight float64) (best *worker) {
