@@ -218,7 +218,9 @@ func (c *Call[T]) send(ctx context.Context, w *Watch) (value T, err error) {
 	if isRepeat {
 		k.client.retries.Add(1)
 	}
-	k.running.Add(1)
+	if k.running.Add(1) <= fewDownloads && k == k.client.Reading && c.Size >= SmallestPart {
+		ctx = forLongDownload(ctx)
+	}
 	defer k.running.Add(-1)
 	value, err = c.Try(ctx, w)
 	if err != nil && ctx.Err() != nil {

@@ -12,6 +12,8 @@ import (
 const (
 	// queueShare is the time that one connection's bytes may take in the queue of a link.
 	queueShare = 10 * time.Millisecond
+	// A download's acknowledgements queue behind the parts that are going up, so it keeps pace only with as much in flight as those have together.
+	downloadShares = 2.5
 	// leastSocketBuffer lets a few packets be in flight on any link.
 	leastSocketBuffer = 32 << 10
 	// leastReceiveBuffer lets two jumbo packets be in flight, so that a slow link's downloads fit its queue together.
@@ -23,10 +25,11 @@ const (
 // limitFlight bounds a new connection's bytes in flight, if the link's rate is known. Left to
 // itself, TCP overflows the link's queue. Each packet that a peer's short stream loses there
 // holds up an all-to-all for a retransmission timeout. journal/bytes-in-flight.md has the measurements.
-func (c *Client) limitFlight(fd int, dialed time.Duration, isRepeat bool) {
+// It returns the receive buffer that a long download should have, if that is larger.
+func (c *Client) limitFlight(fd int, dialed time.Duration, isRepeat bool) (wider int) {
 	rate := c.Budget.Load().rate
 	if rate == 0 {
-		return
+		return 0
 	}
 	roundTrip := int64(dialed) // That is at least one, and must do where TCP_INFO is denied.
 	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
@@ -46,7 +49,17 @@ func (c *Client) limitFlight(fd int, dialed time.Duration, isRepeat bool) {
 		}
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, int(min(receive, most)))
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, int(min(send, most)))
+		if long := min(downloadShares*size, most); long > receive {
+			return int(long)
+		}
 	}
+	return 0
+}
+
+// widen raises a connection's receive buffer.
+func widen(fd, size int) {
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, size)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, 2*size)
 }
 
 // mostSocketBuffer returns the largest buffer that may be asked for. The kernel's own choice may be larger.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"syscall"
 	"testing"
 
@@ -70,5 +72,39 @@ func TestARepeatedTryHasEnoughPacketsInFlightToNoticeALoss(t *testing.T) {
 func TestAReceiveBufferHoldsLoopbacksLargestPacket(t *testing.T) {
 	if size, _ := receiveBuffers(t, 0); size < 64<<10 {
 		t.Errorf("it has %d bytes", size)
+	}
+}
+
+func TestOnlyALongDownloadHasAsMuchInFlightAsSeveralParts(t *testing.T) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	receiveBuffer := func(size int64) int {
+		client := NewClient(contract.Limits{LinkRate: 100e6 / 8})
+		client.roundTrip.Store(1)
+		var dialed net.Conn
+		transport := server.Client().Transport.(*http.Transport).Clone()
+		transport.DialContext = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+			dialed, err = client.dial(ctx, network, address)
+			return dialed, err
+		}
+		defer transport.CloseIdleConnections()
+		c := Call[int]{Kind: client.Reading, Size: size, Try: func(ctx context.Context, _ *Watch) (buffer int, err error) {
+			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+			response, err := transport.RoundTrip(request)
+			if err != nil {
+				return 0, err
+			}
+			defer response.Body.Close()
+			dialed.(*connection).control(func(fd uintptr) { buffer, err = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })
+			return buffer, err
+		}}
+		buffer, err := c.send(t.Context(), &Watch{kind: c.Kind, Cancel: func(error) {}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return buffer
+	}
+	if short, long := receiveBuffer(SmallestPart-1), receiveBuffer(SmallestPart); long < 2*short {
+		t.Errorf("a short download has %d bytes, and a long one %d", short, long)
 	}
 }

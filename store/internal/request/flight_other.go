@@ -5,4 +5,6 @@ package request
 import "time"
 
 // limitFlight has nothing to do where no worker runs.
-func (*Client) limitFlight(int, time.Duration, bool) {}
+func (*Client) limitFlight(int, time.Duration, bool) int { return 0 }
+
+func widen(int, int) {}

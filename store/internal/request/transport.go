@@ -3,10 +3,12 @@ package request
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -60,24 +62,46 @@ func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, e
 		c.openConnections.Add(-1)
 		return nil, err
 	}
-	if socket, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) { c.limitBuffers(fd, time.Since(began), EarlierTries(ctx) > 0) }) // Without that it is only slower.
-	}
-	return &connection{Conn: conn, client: c}, nil
+	dialed := &connection{Conn: conn, client: c}
+	dialed.control(func(fd uintptr) { dialed.wider = c.limitBuffers(fd, time.Since(began), EarlierTries(ctx) > 0) })
+	return dialed, nil
 }
 
 // limitBuffers keeps megabytes from queueing in a socket, where a watch would take them for sent.
 // It also has Close discard what is unsent, which would go on using the link after a cancellation.
-func (c *Client) limitBuffers(fd uintptr, dialed time.Duration, isRepeat bool) {
+func (c *Client) limitBuffers(fd uintptr, dialed time.Duration, isRepeat bool) (wider int) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, ChunkSize)
 	_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-	c.limitFlight(int(fd), dialed, isRepeat)
+	return c.limitFlight(int(fd), dialed, isRepeat)
 }
 
 type connection struct {
 	net.Conn
 	client *Client
 	closed sync.Once
+	wider  int // as limitFlight has returned it
+}
+
+// control sets options of the socket, without which it is only slower.
+func (c *connection) control(set func(fd uintptr)) {
+	if socket, err := c.Conn.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = socket.Control(set)
+	}
+}
+
+// fewDownloads may be long ones at once. More keep the link busy between them.
+const fewDownloads = 2
+
+// forLongDownload returns a context whose request gets a wider window.
+func forLongDownload(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if secured, ok := got.Conn.(*tls.Conn); ok {
+			got.Conn = secured.NetConn()
+		}
+		if c, ok := got.Conn.(*connection); ok && c.wider > 0 {
+			c.control(func(fd uintptr) { widen(int(fd), c.wider) })
+		}
+	}})
 }
 
 func (c *connection) Close() error {
