@@ -223,6 +223,9 @@ func (p *step) outputRowBytes(plan PlanKind) float64 {
 	if plan == PlanLookup && p.keepsOrder(plan) && !probe.Clustered { // otherwise a partner's rows lie together
 		indices = build.Indexed * math.Log2(partners+1) / 8
 	}
+	if fanOut := p.Estimates.Output / max(p.passed(skew.Probe), 1); fanOut > 1 { // It is the probe row that repeats then.
+		return min(probe.Packed/fanOut+probe.Indexed, probe.Packed) + min(partner*fanOut*partners/groupRows, partner)
+	}
 	return probe.Packed + min(partner*partners/groupRows+indices, partner)
 }
 
@@ -231,7 +234,7 @@ const groupRows = 1 << 17
 
 // A lookup is chosen if it takes at most so many times a shuffle's time. A fault costs a lookup
 // less, since no probe row is sent again. And shuffled, a sorted table's output is several times
-// as large, and its statistics are of no use.
+// as large, and its statistics are of no use. It takes several times as long while workers keep dying.
 const lookupWorth, orderWorth = 1.2, 3
 
 // choosePlan takes the plan that should be faster.
@@ -267,7 +270,7 @@ func (p *step) choosePlan() {
 	}
 	if p.sortedBy() != "" && lookup <= orderWorth*shuffle {
 		p.Plan, p.Reason = PlanLookup, fmt.Sprintf("it keeps the larger table's order by %s; %s", p.sortedBy(), p.Reason)
-	} else if lookup <= lookupWorth*shuffle {
+	} else if lookup <= lookupWorth*shuffle || p.job.Lasting > 0 && lookup <= orderWorth*shuffle {
 		p.Plan = PlanLookup
 	}
 }
@@ -319,6 +322,8 @@ const (
 	// replayUsed is the part that a round is planned to fill of the replay buffer, or of the makers' cache that has its memory.
 	// The rest is for shares above the mean.
 	replayUsed = 0.7
+	// While workers keep dying, a pass takes passPart of the time that one lasts, but leastPass seconds.
+	passPart, leastPass = 0.15, 1
 	// leastSent is what a round may send however small the replay buffer is.
 	leastSent = 256 * plan.KiB
 )
@@ -334,9 +339,18 @@ func (p *step) roundInput(w work) float64 {
 	return wholeInput
 }
 
+// inputRounds returns how many it takes to read the input of some work. The lookups of a round that builds too are sealed as in any other.
+func (p *step) inputRounds(w work) float64 {
+	lookups := work{plan: w.plan, phase: probing, rows: [2]float64{skew.Probe: w.rows[skew.Probe]}}
+	return (p.storedBytes(w)-p.storedBytes(lookups))/wholeInput + p.storedBytes(lookups)/p.roundInput(lookups)
+}
+
 // rounds returns how many it should take to do some work.
 func (p *step) rounds(w work) int {
 	n := max(p.outputRows(w)*p.outputRowBytes(w.plan)/roundOutput, 1)
+	if p.job.Lasting > 0 && !w.endsByTheClock() {
+		n = max(n, p.workSeconds(w)/max(passPart*p.job.Lasting.Seconds(), leastPass))
+	}
 	// Each round asks for its keys again, so a part of the rows costs more than its part of the time.
 	lives := p.Pace.Slowdown * (1 + p.Pace.ForWaves) / p.aim(w.phase)
 	if p.mayHaveSurplus(w) {
@@ -345,7 +359,7 @@ func (p *step) rounds(w work) int {
 	parts := max(math.Ceil(lives*p.workSeconds(w)), 1)
 	n = max(n, lives*parts*p.workSeconds(w.part(int(parts))))
 	if p.job.MinRounds == 0 || p.tables[skew.Probe].Spooled || !w.phase.reads(skew.Probe) {
-		n = max(n, p.storedBytes(w)/p.roundInput(w))
+		n = max(n, p.inputRounds(w))
 	} else if probe := &p.Progress.Tables[skew.Probe]; !p.Progress.Behind && probe.Open == nil {
 		n = max(n, float64(p.job.MinRounds-probe.Rounds))
 	}
