@@ -73,7 +73,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [stores-that-cannot-work](stores-that-cannot-work.md): which tests of a store every job can afford, and which only `doctor`.
 - [recheck](recheck.md): the store sums spans that it has never summed, workers read where it cannot, and one inventory serves for two.
 - [store-requests](store-requests.md): a request is sent again when it stops moving, not at a deadline.
-- [paced-writes](paced-writes.md): putting off a flush so that workers keep within a prefix's writes.
+- [paced-writes](paced-writes.md): putting off a flush, and turns for all large writes, so that workers keep within a prefix's writes.
+- [the-main-jobs-seconds](the-main-jobs-seconds.md): the model and the slice traced, with the burst and without; the roofline; why the buckets are still saved, and every footer read.
 - [slow links](slow-links.md): few downloads at once, and what a replacement does first in a lookup.
 - [hedging](hedging.md): a request that lags gets a twin, and parts grow until a prefix can take them.
 - [large requests](large-requests.md): one size of part, one threshold for hedges, a window for refusals, and what each deletion cost.

@@ -51,3 +51,7 @@ senders' estimates of the bandwidth. [The rule for a crawl](who-is-waited-for.md
 
 So this is no worse than it was, and was not cured until [the rule grew more patient](bugs/clean-run-replaces-a-healthy-worker.md). Fewer than six would leave the link idle on a slow store.
 The crawl itself was [traced later](bugs/crawling-download-costs-a-healthy-worker.md), and the least buffer of a download is now smaller.
+
+## A long download beside uploads
+
+It has [two and a half times that](the-main-jobs-seconds.md#on-the-flat-link), since its acknowledgements wait behind the parts.

@@ -1,6 +1,6 @@
 # Where the slice's seconds go
 
-[A later entry](last-seconds-of-the-slice.md) has the final code's figures.
+[A later entry](the-main-jobs-seconds.md) has newer figures.
 
 **Problem.** The slice took 32.8 s at 767092a9, where b816a44 took about 11.5 and the uplink needs 6.4. Without [the recheck](recheck.md), and on the new engine, it still took 1.2 times b816a44's time.
 So we logged every request, each link's bytes and the machine's busy cores, ten times a second, in a build that was patched for that.
