@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/columnar/mem"
 )
 
 // Format says how to read one table's keys. Goroutines may share it.
@@ -146,7 +147,46 @@ func (f *Format) Read(b *columnar.Batch, k *Keys) {
 		f.hashWords(k)
 		return
 	}
-	f.readBytes(b, k)
+	if len(f.components) == 1 && f.components[0].form == raw {
+		k.copyValues(&b.Columns[f.components[0].column])
+	} else {
+		f.readParts(b, k)
+	}
+	f.hashBytes(k)
+}
+
+// copyValues makes each key of one value, as it is.
+func (k *Keys) copyValues(c *columnar.Column) {
+	k.ends = resize(k.ends, len(k.Hashes))
+	values, width := c, c.Leaf.Width
+	if c.Dictionary != nil {
+		values = &c.Dictionary.Entries
+	}
+	switch {
+	case c.Dictionary == nil:
+		k.data = append(k.data, c.SlotData(0, len(k.ends))...)
+		for row := range k.ends {
+			if k.ends[row] = (row + 1) * width; width == 0 {
+				k.ends[row] = c.Offsets[row+1] - c.Offsets[0]
+			}
+		}
+	case width == 0:
+		k.data = mem.GatherStrings(k.data, k.ends, values.Data, values.Offsets, c.Indexes)
+	default:
+		for row, entry := range c.Indexes {
+			k.data = append(k.data, values.Bytes(int(entry))...)
+			k.ends[row] = len(k.data)
+		}
+	}
+}
+
+// hashBytes finishes the keys that lie in data. Hashing one right after its stores would wait for them.
+func (f *Format) hashBytes(k *Keys) {
+	k.divide()
+	from := 0
+	for row, end := range k.ends {
+		k.Hashes[row], from = xxh3.HashSeed(k.data[from:end], f.seed), end
+	}
 }
 
 func markNulls(c *columnar.Column, null []bool) {
@@ -157,12 +197,12 @@ func markNulls(c *columnar.Column, null []bool) {
 	}
 }
 
-// readBytes makes each key of its parts, one after another. Each comes after its
+// readParts makes each key of its parts, one after another. Each comes after its
 // length, which keeps ("ab", "c") apart from ("a", "bc").
 //
 // A first pass takes each column by itself and packs short values into words, so
 // that most parts of a key are then one store each.
-func (f *Format) readBytes(b *columnar.Batch, k *Keys) {
+func (f *Format) readParts(b *columnar.Batch, k *Keys) {
 	n, parts := len(k.Hashes), f.components
 	k.words = resize(k.words, len(parts))
 	for i := range parts {
@@ -197,11 +237,6 @@ func (f *Format) joinParts(b *columnar.Batch, words [][]uint64, k *Keys) {
 		k.ends[row] = len(data)
 	}
 	k.data = data
-	k.divide()
-	// Hashing a key right after its stores would wait for them.
-	for row := range n {
-		k.Hashes[row] = xxh3.HashSeed(k.Bytes(row), f.seed)
-	}
 }
 
 // appendLong appends a part of a key that does not fit in a word.

@@ -16,6 +16,7 @@ func (f *Format) ReadWords(part int, c *columnar.Column, k *Keys) {
 func (f *Format) OfWords(words [][]uint64, k *Keys) {
 	if k.reset(len(words[0])); !f.isWord() {
 		f.joinParts(nil, words, k)
+		f.hashBytes(k)
 		return
 	}
 	copy(k.Hashes, words[0])
