@@ -1,12 +1,15 @@
 package engine_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/plan"
 	"lockstep/join"
+	"lockstep/store"
 )
 
 func TestALookupHasAFilterOnlyIfFewRowsMatchAndTheSetIsSmall(t *testing.T) {
@@ -43,6 +46,37 @@ func TestEveryKindIsExactBehindAFilterAlsoOnAnyGrid(t *testing.T) {
 					}
 				})))
 			})
+		}
+	}
+}
+
+func TestSegmentsThatGiveFewRowsShareARowGroupInOrder(t *testing.T) {
+	const rows, held, denseFrom, denseTo = 240_000, 1000, 100_000, 105_000
+	present, absent := below(held), below(1<<60)
+	left := rowsOf(rows, func(row int) int {
+		if row%100 == 0 || denseFrom <= row && row < denseTo {
+			return present(row)
+		}
+		return held + absent(row)
+	})
+	for _, matchers := range []int{1, 3} {
+		c := trial{left: left, right: rowsOf(held, unique), args: join.Args{Plan: join.PlanLookup}}
+		c.options.Ranks = 1
+		job := c.start(t, altered(func(o *plan.Task) { // A segment then has about 8,000 rows.
+			z := &o.Sizes
+			z.Matchers, z.Window, z.BatchBytes, z.GroupBytes = matchers, 64*kib, 128*kib, 256*kib
+		}))
+		c.check(t, job)
+		if !slices.IsSorted(outputRows(t, job.Out, join.Inner, c.left, c.right)) {
+			t.Errorf("%d matchers have changed the order", matchers)
+		}
+		out, err := store.Open(t.Context(), job.Out)
+		must(t, err)
+		objects, err := out.List(t.Context(), "part-")
+		must(t, err)
+		f, err := parquet.Open(t.Context(), out, objects[0])
+		if must(t, err); len(f.Groups) > 10 {
+			t.Errorf("%d matchers have written %d row groups", matchers, len(f.Groups))
 		}
 	}
 }

@@ -33,6 +33,7 @@ type Sink struct {
 	files     *hive.Writer
 	want      op.Want
 	consumers []op.Consumer
+	shared    *hive.Stream // see lane
 	// position is that of the Options, or negative if there is no order. The open files go on at next.
 	position, next int64
 }
@@ -67,9 +68,13 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: named(w.Unique), Repeated: named(w.Repeated), GroupBytes: o.GroupBytes, Metadata: metadata, FooterChecksum: true},
 	})}
 	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Progress}
+	s.shared = s.files.NewStream()
 	for range o.Streams {
-		one := &lane{Stream: s.files.NewStream()}
-		c := op.Consumer{Take: stream.WithoutRejected(unrounded(w.Unrounded, into.fitting(one.Write))), Done: one.Flush, Groups: one.Stream}
+		one := &lane{Stream: s.shared, shared: s.shared, schema: into.schema, room: o.GroupBytes / partOfGroup}
+		if o.Streams > 1 {
+			one.Stream = s.files.NewStream()
+		}
+		c := op.Consumer{Take: stream.WithoutRejected(unrounded(w.Unrounded, into.fitting(one.write))), Done: one.Flush, Groups: one.Stream}
 		if w.Ordered {
 			c.Begin, c.End = one.begin, one.end
 		}
@@ -94,7 +99,10 @@ func (s *Sink) Take(ctx context.Context, at split.PositionSpan, in op.Rows) erro
 		}
 		s.next = at.To
 	}
-	return in.Read(ctx, s.want, s.consumers...)
+	if err := in.Read(ctx, s.want, s.consumers...); err != nil {
+		return err
+	}
+	return s.shared.Flush()
 }
 
 // CanSeal is as a hive.Writer's, like the next three. They are for the time between two Takes.
@@ -117,19 +125,3 @@ func (s *Sink) Commit() (rows int64, err error) { return s.files.Commit() }
 
 // Discard gives up all files, also after a Commit that failed.
 func (s *Sink) Discard() { s.files.Discard() }
-
-// A lane is one goroutine's way into the files.
-type lane struct {
-	*hive.Stream
-}
-
-// begin gives a part row groups of its own, which are written only after those of the part before.
-func (s *lane) begin(p op.Part) error {
-	s.Wait = p.Wait
-	return nil
-}
-
-func (s *lane) end() error {
-	defer func() { s.Wait = nil }()
-	return s.Flush()
-}
