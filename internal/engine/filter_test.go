@@ -59,10 +59,11 @@ func TestSegmentsThatGiveFewRowsShareARowGroupInOrder(t *testing.T) {
 		}
 		return held + absent(row)
 	})
+	left.fileRows = 8000
 	for _, matchers := range []int{1, 3} {
 		c := trial{left: left, right: rowsOf(held, unique), args: join.Args{Plan: join.PlanLookup}}
 		c.options.Ranks = 1
-		job := c.start(t, altered(func(o *plan.Task) { // A segment then has about 8,000 rows.
+		job := c.start(t, altered(func(o *plan.Task) { // A segment is then a file.
 			z := &o.Sizes
 			z.Matchers, z.Window, z.BatchBytes, z.GroupBytes = matchers, 64*kib, 128*kib, 256*kib
 		}))
@@ -75,7 +76,7 @@ func TestSegmentsThatGiveFewRowsShareARowGroupInOrder(t *testing.T) {
 		objects, err := out.List(t.Context(), "part-")
 		must(t, err)
 		f, err := parquet.Open(t.Context(), out, objects[0])
-		if must(t, err); len(f.Groups) > 10 {
+		if must(t, err); len(f.Groups) > 5 {
 			t.Errorf("%d matchers have written %d row groups", matchers, len(f.Groups))
 		}
 	}

@@ -250,3 +250,29 @@ func TestAKeyDoesNotDependOnHowItsColumnsAreHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyOfOneStringIsTheSameFromAnyColumn(t *testing.T) {
+	texts, indexes := []string{"a\x00\x00\x00", "abcd", "", "a", "fifteen bytes..", "sixteen bytes...", strings.Repeat("long", 70)}, []int32{1, 0, 1, 2, 3, 4, 5, 6, 2}
+	read := func(width int, indexes []int32, flat bool) *Keys {
+		s := columnar.Flat(columnar.Spec{Name: "a", Kind: columnar.Binary, Width: width})
+		entries, b, keys := columnar.NewBatch(s), columnar.NewBatch(s), new(Keys)
+		for _, text := range texts[:slices.Max(indexes)+1] {
+			entries.Columns[0].AppendBytes([]byte(text))
+		}
+		if ct.Refer(&b.Columns[0], &entries.Columns[0], indexes); flat {
+			b.Flatten()
+		}
+		Of(s, []int{0}, s, []int{0}, 7).Read(b, keys)
+		return keys
+	}
+	want := read(0, indexes, true)
+	for way, got := range []*Keys{want, read(0, indexes, false), read(4, indexes[:3], true), read(4, indexes[:3], false)} {
+		for i := range got.Hashes {
+			for j := range indexes {
+				if equal(got, i, want, j) != (indexes[i] == indexes[j]) {
+					t.Errorf("in way %d, rows %d and %d have the keys %q and %q", way, i, j, got.Bytes(i), want.Bytes(j))
+				}
+			}
+		}
+	}
+}
