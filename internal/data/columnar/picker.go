@@ -1,7 +1,6 @@
 package columnar
 
 import (
-	"math"
 	"math/bits"
 
 	"lockstep/internal/data/columnar/mem"
@@ -34,8 +33,6 @@ type Picker struct {
 type pickedColumn struct {
 	*Dictionary // nil for a repeated column
 	hasNulls    bool
-	// places has the Indexes of a vector over a short list again, in a quarter of the cache.
-	places []byte
 }
 
 // A Companion is a column from elsewhere that is not repeated, and has one value for all uses of a picked row, as a join's key does.
@@ -190,7 +187,7 @@ func (p *Picker) begin(dst []Column, companions []Companion) {
 			d.Entries = last.Entries
 		}
 		d.Entries.Reset(leaf)
-		p.columns[i] = pickedColumn{Dictionary: d, places: p.columns[i].places[:0]}
+		p.columns[i] = pickedColumn{Dictionary: d}
 	}
 	for i, column := range p.store.given {
 		if list := p.store.cells[i].list; list != nil && column != unwanted {
@@ -210,12 +207,7 @@ func (p *Picker) refer(dst *Column, c *pickedColumn, before int) {
 	c.hasNulls = c.hasNulls || entries.Levels(before, end) != nil
 	if list := entries.Dictionary; list != nil {
 		indexes := mem.Extend(&dst.Indexes, len(p.indexes))
-		if list.Len() > math.MaxUint8 {
-			gatherFixed(indexes, entries.Indexes, p.indexes)
-		} else {
-			convert(mem.Extend(&c.places, end-before), entries.Indexes[before:])
-			gatherWidened(indexes, c.places, p.indexes)
-		}
+		gatherFixed(indexes, entries.Indexes, p.indexes)
 		if dst.Dictionary = list; c.hasNulls {
 			gatherFixed(mem.Extend(&dst.Def, len(indexes)), list.Entries.Def, indexes)
 		}
@@ -227,17 +219,4 @@ func (p *Picker) refer(dst *Column, c *pickedColumn, before int) {
 	added := Column{Leaf: entries.Leaf, Offsets: entries.Offsets[min(before, len(entries.Offsets)):]}
 	c.Longest = max(c.Longest, added.longest())
 	dst.appendEntries(c.Dictionary, p.indexes)
-}
-
-func convert(places []byte, indexes []int32) {
-	for i, index := range indexes[:len(places)] {
-		places[i] = byte(index)
-	}
-}
-
-func gatherWidened(dst []int32, places []byte, entries []int32) {
-	dst = dst[:len(entries)]
-	for i, entry := range entries {
-		dst[i] = int32(places[entry])
-	}
 }
