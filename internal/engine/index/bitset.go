@@ -5,8 +5,6 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
-
-	"lockstep/internal/data/columnar/mem"
 )
 
 // Bitset has a bit for each number, and one for None that is never set.
@@ -22,16 +20,11 @@ func (b Bitset) Has(number int32) bool {
 	return b[i/32].Load()>>(i%32)&1 != 0
 }
 
-// Clear yields the numbers below n whose bits are not set, without a branch on each bit.
-func (b Bitset) Clear(n int) iter.Seq[int32] { return b.each(n, ^uint32(0)) }
-
-// Each is Clear for those whose bits are set.
-func (b Bitset) Each(n int) iter.Seq[int32] { return b.each(n, 0) }
-
-func (b Bitset) each(n int, flip uint32) iter.Seq[int32] {
+// Each yields the numbers below n whose bits are set, without a branch on each bit.
+func (b Bitset) Each(n int) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
 		for i := range b {
-			for word := b[i].Load() ^ flip; word != 0; word &= word - 1 {
+			for word := b[i].Load(); word != 0; word &= word - 1 {
 				if number := 32*i + bits.TrailingZeros32(word) - 1; uint(number) < uint(n) && !yield(int32(number)) {
 					return
 				}
@@ -55,14 +48,4 @@ func (b Bitset) Set(numbers ...int32) {
 			b[i/32].Or(1 << (i % 32))
 		}
 	}
-}
-
-// BitsetOf returns the bits, for the numbers below n, of which some are set. None is not among those.
-func BitsetOf(n int, numbers []int32) Bitset {
-	words := make([]uint32, n/32+1)
-	for _, number := range numbers {
-		i := uint32(number + 1)
-		words[i/32] |= 1 << (i % 32)
-	}
-	return mem.View[atomic.Uint32](mem.Bytes(words))
 }

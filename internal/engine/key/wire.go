@@ -19,10 +19,14 @@ var errMalformed = errors.New("a list of keys is malformed")
 // Marshal appends to dst the keys of some rows that are not Null, until dst has
 // limit bytes. It returns the rows that are left.
 func (k *Keys) Marshal(dst []byte, rows []int32, limit int) (_ []byte, rest []int32) {
+	const ahead = 64
 	if k.Words() {
 		room := min(max(limit-len(dst), 0), 8*len(rows))
 		n := (room + 7) / 8
 		for i, words := 0, mem.Extend(&dst, 8*n); i < n; i++ {
+			if i%ahead == 0 {
+				mem.Prefetch(k.Hashes, rows[min(i+ahead, n):min(i+2*ahead, n)])
+			}
 			binary.LittleEndian.PutUint64(words[8*i:], k.Hashes[rows[i]])
 		}
 		return dst, rows[n:]
@@ -31,7 +35,6 @@ func (k *Keys) Marshal(dst []byte, rows []int32, limit int) (_ []byte, rest []in
 		if len(dst) >= limit {
 			return dst, rows[i:]
 		}
-		const ahead = 64
 		if i%ahead == 0 {
 			k.Prefetch(rows[i:min(i+ahead, len(rows))])
 		}

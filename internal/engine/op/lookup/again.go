@@ -14,11 +14,15 @@ import (
 // recall takes the answers that the last wave has to this one's keys, and lets go of that.
 func (w *wave) recall(ctx context.Context) error {
 	last := w.last
-	if w.last, w.recalled = nil, index.NewBitset(w.distinct.Len()); last == nil {
+	if w.last = nil; last == nil {
+		w.unknown = make([]int32, w.distinct.Len())
+		for number := range w.unknown {
+			w.unknown[number] = int32(number)
+		}
 		return nil
 	}
 	w.before = last.morsel.Span
-	known, earlier := w.findIn(last)
+	earlier := w.findIn(last)
 	const together = 256
 	rows := 0
 	for i, was := range earlier {
@@ -31,10 +35,9 @@ func (w *wave) recall(ctx context.Context) error {
 		w.receipts.addRows(hash, rows, n)
 		rows += n
 	}
-	w.recalled = index.BitsetOf(w.distinct.Len(), known)
 	return last.groups.Match(earlier, 0, new(index.Pairs), func(p index.Pairs) error {
 		for _, place := range p.Places {
-			w.answerOf = append(w.answerOf, known[place])
+			w.answerOf = append(w.answerOf, w.recalled[place])
 		}
 		if !w.needsRows() {
 			return nil
@@ -52,16 +55,16 @@ func (w *wave) recall(ctx context.Context) error {
 	})
 }
 
-// findIn returns the numbers of the keys that another wave has too: here, and there.
-func (w *wave) findIn(last *wave) (known, earlier []int32) {
+// findIn divides the keys into the recalled, which another wave has too, and the unknown. It returns the first ones' numbers there.
+func (w *wave) findIn(last *wave) (earlier []int32) {
 	earlier = last.distinct.Find(nil, &w.keys)
-	known = make([]int32, len(earlier)+1)
-	n := 0
+	recalled, unknown, n := make([]int32, len(earlier)), make([]int32, len(earlier)), 0
 	for number, was := range earlier {
-		known[n], earlier[n] = int32(number), was
+		recalled[n], unknown[number-n], earlier[n] = int32(number), int32(number), was
 		n += mem.Bit(was != index.None)
 	}
-	return known[:n], earlier[:n]
+	w.recalled, w.unknown = recalled[:n], unknown[:len(earlier)-n]
+	return earlier[:n]
 }
 
 // forgetUnlessRoom lets go of the last wave if that and a copy of it would not fit beside so many bytes. Its own reservation

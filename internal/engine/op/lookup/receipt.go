@@ -78,10 +78,10 @@ func (w *wave) prove() error {
 			due.addRows(hashes[number], int(row), 1)
 		}
 	}
-	for number := range w.recalled.Each(len(hashes)) {
+	for _, number := range w.recalled {
 		due.finish(hashes[number], lastWave)
 	}
-	for number := range w.recalled.Clear(len(hashes)) {
+	for _, number := range w.unknown {
 		hash := hashes[number]
 		if partition, isSure := routes.Owner(hash); isSure {
 			due.finish(hash, partition)
@@ -93,7 +93,7 @@ func (w *wave) prove() error {
 		}
 	}
 	switch {
-	case due.Keys != w.receipts.Keys:
+	case due.Keys != w.receipts.Keys || len(w.recalled)+len(w.unknown) != len(hashes):
 		return lockstep.Fatal(errNotOnce)
 	case due != w.receipts:
 		return lockstep.Fatal(errOtherAnswers)

@@ -25,10 +25,11 @@ type wave struct {
 	*Lookup
 	morsel   op.Morsel
 	distinct *index.Set
-	keys     key.Keys     // those, by number
-	keyOf    []int32      // by row
-	recalled index.Bitset // flags the keys that need not be asked for
-	before   split.Span   // the morsel that had those
+	keys     key.Keys // those, by number
+	keyOf    []int32  // by row
+	// The recalled keys need not be asked for, since the morsel before had them. The rest are unknown. Both last until it is proved.
+	recalled, unknown []int32
+	before            split.Span
 
 	mu          sync.Mutex // for the rest, once keys are asked for
 	held        int64
@@ -95,9 +96,9 @@ func (w *wave) route(stay int) (streams []*stream) {
 	set, ranges := w.Buckets.Set, w.Buckets.Layout.Ranges
 	asked, bare, sums := make([][]int32, len(ranges)), make([][]int32, len(ranges)), make([]uint64, len(ranges))
 	for i, r := range ranges {
-		asked[i] = make([]int32, 0, len(w.keys.Hashes)*int(r.Rows())/len(w.rangeOf)*9/8+16)
+		asked[i] = make([]int32, 0, len(w.unknown)*int(r.Rows())/len(w.rangeOf)*9/8+16)
 	}
-	for number := range w.recalled.Clear(len(w.keys.Hashes)) {
+	for _, number := range w.unknown {
 		hash := w.keys.Hashes[number]
 		if _, isSure := set.Routes.Owner(hash); isSure {
 			to := w.rangeOf[place.BucketOf(hash, len(w.rangeOf))]
@@ -198,5 +199,6 @@ func (w *wave) group() error {
 	if w.answerOf, w.found = nil, w.groups.NotEmpty(distinct); w.needsRows() {
 		w.answers.Groups = w.groups
 	}
+	defer func() { w.recalled, w.unknown = nil, nil }()
 	return cmp.Or(w.prove(), w.proveFilter())
 }
