@@ -73,7 +73,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [stores-that-cannot-work](stores-that-cannot-work.md): which tests of a store every job can afford, and which only `doctor`.
 - [recheck](recheck.md): the store sums spans that it has never summed, workers read where it cannot, and one inventory serves for two.
 - [store-requests](store-requests.md): a request is sent again when it stops moving, not at a deadline.
-- [paced-writes](paced-writes.md): putting off a flush so that workers keep within a prefix's writes.
+- [paced-writes](paced-writes.md): putting off a flush, and turns for all large writes, so that workers keep within a prefix's writes.
+- [the-main-jobs-seconds](the-main-jobs-seconds.md): the model and the slice traced, with the burst and without; the roofline; why the buckets are still saved, and every footer read.
 - [slow links](slow-links.md): few downloads at once, and what a replacement does first in a lookup.
 - [hedging](hedging.md): a request that lags gets a twin, and parts grow until a prefix can take them.
 - [large requests](large-requests.md): one size of part, one threshold for hedges, a window for refusals, and what each deletion cost.
@@ -101,6 +102,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [work-by-the-piece](work-by-the-piece.md): seals, deals and a cover replace leaving, resting and leftover rounds.
 - [uneven-and-faulty-jobs](uneven-and-faulty-jobs.md): eight hard jobs against their clean twins, with every run.
 - [slow-links](slow-links.md): a gauge for each link, a round that ends to go on without many slow ones, and rounds that fill a life.
+- [who-is-late](who-is-late.md): estimates that make fewer needless copies, the price of the minute, and steady deaths.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [spools](spools.md): a rank keeps all parts of a spool in one object, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
