@@ -78,6 +78,13 @@ A worker had an upload under way for 70% of the time, waited for peers for 11% a
 
 Nobody is slow or late. The plan sends 21 GB from each worker for 16, and stops 53 times.
 
+At 19352c57, spill rounds have 2 GiB, a part is one round, and parts are cut by rank. That took 524 s, but on machines of half the speed, so only the counts compare.
+
+| | Rounds | Spilled, GB | Written | Read | Exchanged | Reads | Peak memory, GB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 188b17d9 | 53 | 88 | 181 | 183 | 30 | 163,000 | 1.6 |
+| 19352c57 | 17 | 76 | 163 | 215 | 20 | 817,000 | 2.5 |
+
 ## After the first changes
 
 **The question, written before the machines were borrowed.** Does the job now end in one round, with no worker replaced? And do [shortcuts](one-hop.md), which would save 139 GB, hold on 1,000 workers in real time?
@@ -96,3 +103,10 @@ The answer was no, twice. These were 64 machines of 8 cores that carried 9.5 GB/
 
 **With shortcuts, no row of the larger table was done after 116 s,** when we stopped it. From 28 s on, the rendezvous had 17,000 messages a second, pairs turned to the store, and the cores were 80% idle.
 The machines' virtual network cards dropped 1 to 5% of all packets that they were ever given, so they may have begun it. But it did not recover.
+
+## A takeover among 4,000
+
+[The benchmarks](../docs/benchmarks.md#4000-workers) have the runs. The one with 40 deaths and a killed coordinator had not ended after 125 s. Nobody reached the new coordinator in its first 3 s, so it launched 3,985 more workers.
+Only 476 of the old ones were adopted before they gave up, after 30 s, and the rendezvous, on the same machine, then had 1.3 million messages. Among 2,000 the same faults cost 4.5 s.
+We think that machine's network was swamped: each worker dials the coordinator and both relays five times a second, and never more slowly. Two things should help, and neither was tried.
+Workers could space their dials by the number of ranks, and the coordinator could put off its launches while workers keep coming back.
