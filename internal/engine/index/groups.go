@@ -1,6 +1,8 @@
 package index
 
 import (
+	"bytes"
+	"iter"
 	"slices"
 
 	"lockstep/internal/data/columnar/mem"
@@ -182,9 +184,25 @@ func (g *Groups) matchUnique(keys []int32, p Pairs) (n int) {
 			found[place] = g.only(key)
 		}
 	}
-	for place, row := range found {
-		p.Places[n], p.Rows[n] = int32(place), row
-		n += bit(row != None)
+	for first, some := range Occupied(found) {
+		for i, row := range some {
+			p.Places[n], p.Rows[n] = int32(first+i), row
+			n += bit(row != None)
+		}
 	}
 	return n
+}
+
+var nones = bytes.Repeat([]byte{0xff}, 4*64)
+
+// Occupied yields stretches of some numbers, each with its place. It leaves out those that have only None, as most do if few rows match.
+func Occupied(numbers []int32) iter.Seq2[int, []int32] {
+	return func(yield func(int, []int32) bool) {
+		for first, step := 0, len(nones)/4; first < len(numbers); first += step {
+			some := numbers[first:min(first+step, len(numbers))]
+			if !bytes.Equal(mem.Bytes(some), nones[:4*len(some)]) && !yield(first, some) {
+				return
+			}
+		}
+	}
 }

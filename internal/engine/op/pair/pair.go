@@ -117,13 +117,23 @@ func (d *decider) decide(number int32, hasPartner bool) int32 {
 // that are not negative. It returns how many are Rejected.
 func (d *decider) decideAll(numbers []int32, found index.Bitset) (rejected int64) {
 	own, with, without, matched := d[1].own, d[1].other, d[0].other, int64(0)
-	for i, number := range numbers {
-		isRejected, has := -int32(mem.Bit(number == Rejected)), ^number>>31
-		if found != nil {
-			has = -int32(mem.Bit(found.Has(number | isRejected)))
+	decide := func(_ int, some []int32) bool {
+		var haves, rejects int32
+		for i, number := range some {
+			isRejected, has := -int32(mem.Bit(number == Rejected)), ^number>>31
+			if found != nil {
+				has = -int32(mem.Bit(found.Has(number | isRejected)))
+			}
+			some[i] = (number&own|with)&has | without&^has | isRejected
+			haves, rejects = haves-has, rejects-isRejected
 		}
-		numbers[i] = (number&own|with)&has | without&^has | isRejected
-		matched, rejected = matched-int64(has), rejected-int64(isRejected)
+		matched, rejected = matched+int64(haves), rejected+int64(rejects)
+		return true
+	}
+	if without == index.None {
+		index.Occupied(numbers)(decide)
+	} else {
+		decide(0, numbers)
 	}
 	d[0].rows, d[1].rows = d[0].rows+int64(len(numbers))-matched-rejected, d[1].rows+matched
 	return rejected
