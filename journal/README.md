@@ -179,6 +179,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [copied-chunks](copied-chunks.md): pages that pass through whole were not encoded again, and why that was deleted.
 - [cheap-pages](cheap-pages.md): the CPU of reading, gathering and writing pages, change by change.
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
+- [a-workers-cycles](a-workers-cycles.md): the profile beside the prototype's and the floor, and what stands between them.
 - [absent-keys](absent-keys.md): a Bloom filter from the owners, when few rows match, and why bursts of prefetches fail.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
 - [recut-chunks](recut-chunks.md): a page that many ranks want is read by a few, and written again in small parts.

@@ -53,7 +53,7 @@ User CPU-seconds of one run each by lookup, and MB of a worker's output. "After"
 | 105 columns, 1M rows | 5.7 | 4.8 | 9.2 | 7.7 | 59.8, 60.3 |
 | TPC-H's `lineitem` and `orders` at scale 2 | 14.6 | 10.7 | 17.4 | 15.2 | 103.2, 103.5 |
 
-On [the slice](packed-rows.md#the-slice) the workers now take 0.69 of the CPU of 0.1.0, where four workers on a local S3 server took 0.47. Writing pages is still 30 of its 99 s, and why that is three times the harness's figure is not known.
+On [the slice](packed-rows.md#the-slice) the workers now take 0.69 of the CPU of 0.1.0, where four workers on a local S3 server took 0.47. Writing pages is still 30 of its 99 s, which is [less strange than it seemed](a-workers-cycles.md).
 
 ## Not built, and what did not help
 

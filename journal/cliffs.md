@@ -56,3 +56,20 @@ From a directory, 20M x 3M rows on 13 workers took 22.9, 19.0, 18.4 and 17.6 s, 
 The redesign's extra CPU shows only through S3, and is the kernel's. On 4 workers each touched 1.2 GB where 159cb22 touched 0.8: files are fetched whole, and were
 then copied into the readers' windows, and parts of the output are larger. Readers now decode a fetched file where it lies, which brings that to 1.0 GB.
 Workers' CPU-seconds in three turns: 19.3, 16.7, 16.9 at 159cb22; 20.6, 19.4, 21.1 after the redesign; 18.7, 19.4, 18.5 now. The rest is the price of few requests.
+
+## Another look
+
+After [packed rows](packed-rows.md#other-shapes) the worst table took 3.5 times DuckDB's CPU. These causes were fixed. Seconds are from profiles of 8 workers on 4 busy cores, without page faults.
+
+| Tables | Cause | Now | Before | After |
+|---|---|---|--:|--:|
+| `few-match` | Each absent key was numbered, sent and looked up | [A filter](absent-keys.md). User CPU, s | 4.9 | 3.0 |
+| | Each row without a partner went through three loops | Stretches of 64 such rows are passed over. Pairing, s | 0.24 | 0.12 |
+| 19 | An output in order had a row group for each segment of the input: 200 of 204 rows, with 678 columns. That was 5.2 times DuckDB's size | Segments that give few rows share one. Output, MB | 165 | 30 |
+| `one-group`, 6 | A rank that shares a row group decoded all rows before its own, and looked them up in their dictionary | It passes over them. Reading, s | 1.08, 2.27 | 0.57, 1.96 |
+| 1 | A key of one string was put together like one of several | It is one copy for a batch. Sending, s | 1.18 | 0.80 |
+| Any local table | A reader held three windows of up to 12 MiB | They have 512 KiB for each column. `nightly`'s peak, MB | 376 | 355 |
+
+Windows of 128 KiB a column saved 45 MB, but cost 3% more CPU in opening files and starting goroutines.
+
+The same six joins from `lockstep sql` and from Python took the same plans and wrote the same bytes, within 6%. Python adds about 0.3 CPU-seconds.
