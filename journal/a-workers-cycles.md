@@ -26,7 +26,7 @@ Nanoseconds for each of a worker's 6 million probe rows. The prototype ran on th
 | Collecting garbage | 42 | 0 | 0 | |
 | Scheduling, and the rest | 72 | 0 | 5 | |
 | Fresh memory | 86 to 330 | | 5 | Clearing 300 MB |
-| **All** | **670**, or 1,750 cycles | 470 | 160, or 420 cycles | |
+| **All** | **670**, or 1,750 cycles | 470; its stages add up to 500 | 160, or 420 cycles | |
 
 The floors are estimates from measured rates. A random access that misses the caches costs at least 6 ns here, [however it is prefetched](absent-keys.md#what-went-wrong).
 
@@ -34,7 +34,7 @@ The floors are estimates from measured rates. A random access that misses the ca
 - **The gap is what the prototype lacks:** the collector, Go's scheduler under 7,000 wakeups at 35 µs each, the checks of a wave, and twice the memory.
 - **Writing pages is not three times slower in a worker.** The harness's 97 ns are the least of 60 passes on one thread. With the other half of the core busy, a loop that fits the nearest cache takes 0.5 to 0.8 ns a step, and the writer 154 to 190 ns a row.
   All 16 workers of the slice on 4 cores gave 159. The rest of the slice's 300 we could not profile. Go's profile counts page faults where they happen, and the slice fills all 32 hardware threads at once.
-- **Fresh memory** costs 2.5 ms a megabyte when the host has taken it back, and a twentieth of that otherwise. Nothing is touched twice: a worker had 285 huge pages for its peak of 600 MB.
+- **Fresh memory** costs 2.5 ms a megabyte when the host has taken it back, and a tenth of that otherwise. Nothing is touched twice: a worker had 285 huge pages for its peak of 600 MB.
 
 ## What each change gains
 

@@ -72,4 +72,4 @@ After [packed rows](packed-rows.md#other-shapes) the worst table took 3.5 times 
 
 Windows of 128 KiB a column saved 45 MB, but cost 3% more CPU in opening files and starting goroutines.
 
-The same six joins from `lockstep sql` and from Python took the same plans and wrote the same bytes, within 6%. Python adds about 0.3 CPU-seconds.
+The same six joins from `lockstep sql` and from Python took the same plans and wrote the same bytes, within 6%. Python adds about 0.4 CPU-seconds.
