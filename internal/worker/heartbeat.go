@@ -8,21 +8,28 @@ import (
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/report"
 )
 
-// sendHeartbeats sends the periodic heartbeats.
+// sendHeartbeats sends the periodic heartbeats. The figures for the report are three quarters of one, and
+// those of a large job would fill a laptop's link. So the more ranks there are, the fewer heartbeats have them.
 func (w *worker) sendHeartbeats(ctx context.Context) {
-	for ticks := time.Tick(control.HeartbeatInterval); ; w.heartbeat() {
+	const ranksPerBrief, mostBrief = 20, 12
+	period := min(max(w.settings.Ranks/ranksPerBrief, 1), mostBrief)
+	for ticks, n := time.Tick(control.HeartbeatInterval), int(w.self.Rank); ; n++ {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+			w.sendHeartbeat(n%period != 0)
 		}
 	}
 }
 
-// heartbeat is also called out of turn, so that the coordinator learns of a change at once.
-func (w *worker) heartbeat() {
+// heartbeat sends a whole one out of turn, so that the coordinator learns of a change at once.
+func (w *worker) heartbeat() { w.sendHeartbeat(false) }
+
+func (w *worker) sendHeartbeat(brief bool) {
 	w.heartbeating.Lock()
 	defer w.heartbeating.Unlock()
 	status := w.exchange.Status()
@@ -34,7 +41,6 @@ func (w *worker) heartbeat() {
 		Meshed: w.meshed.Load(), Usage: w.meter.usage(), Store: w.meter.stores.Contact(), HasMount: w.hasMount.Load(), Waiting: status.Waiting,
 	}
 	heartbeat.Usage.BytesStored, heartbeat.Latency = w.stored.Delivered(), w.latency()
-	heartbeat.Lengths = w.meter.clock.TakeLengths()
 	if m := w.mesh.Load(); m != nil {
 		s, u := m.Stats(), &heartbeat.Usage
 		heartbeat.Registered, heartbeat.Sandbox, heartbeat.Routes = true, s.Sandbox, m.Routes()
@@ -42,6 +48,12 @@ func (w *worker) heartbeat() {
 		u.Links, u.RendezvousMessages = int64(s.Links), s.RendezvousMessages
 		u.BytesDirect, u.BytesForwarded, u.BytesRelayed = s.Direct, s.Forwarded, s.Relayed
 		u.Frames = s.Frames
+	}
+	if u := heartbeat.Usage; brief {
+		heartbeat.Brief, heartbeat.StoreBytes = true, u.StoreBytesRead+u.StoreBytesWritten
+		heartbeat.Usage, heartbeat.Sandbox = report.Usage{}, report.Sandbox{}
+	} else {
+		heartbeat.Lengths = w.meter.clock.TakeLengths()
 	}
 	up := control.Up{Attempt: status.Attempt, Heartbeat: heartbeat}
 	if r := w.round.Load(); r != nil && r.Attempt == status.Attempt {

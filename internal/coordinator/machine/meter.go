@@ -43,8 +43,10 @@ func (s *lastReached) reach(r wire.Rank, now time.Duration) {
 func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *control.Heartbeat) {
 	s := &m.ranks[r]
 	m.detector.Routes(r, heartbeat.Registered, heartbeat.Routes)
-	m.detector.Delivered(r, heartbeat.Routes.Arrived+heartbeat.Usage.StoreBytesRead+heartbeat.Usage.StoreBytesWritten, heartbeat.Routes.Wasted)
-	if s.uncounted {
+	m.detector.Delivered(r, heartbeat.Routes.Arrived+heartbeat.StoreBytes+heartbeat.Usage.StoreBytesRead+heartbeat.Usage.StoreBytesWritten, heartbeat.Routes.Wasted)
+	if heartbeat.Brief {
+		heartbeat.Usage, heartbeat.Sandbox = s.heartbeat.Usage, s.sandbox
+	} else if s.uncounted {
 		s.uncounted, m.meter.living = false, m.meter.living.Beyond(m.charged(heartbeat.Usage))
 	}
 	m.onContact(s, heartbeat)

@@ -36,6 +36,23 @@ func TestWhatACoordinatorCouldNotLogIsCountedOnceByThoseAfterIt(t *testing.T) {
 	}
 }
 
+func TestABriefHeartbeatLeavesTheFiguresAsTheyWereAlsoAfterATakeover(t *testing.T) {
+	s := newHarness(t, 1)
+	for range 2 {
+		for _, h := range []control.Heartbeat{
+			{Brief: true}, {Registered: true, Usage: report.Usage{WorkerSeconds: 10}, Sandbox: report.Sandbox{NAT: "cone"}}, {Registered: true, Brief: true},
+		} {
+			s.Message(1, control.Up{Heartbeat: &h})
+		}
+		if r := s.Report(); r.WorkerSeconds != 10 || r.Ranks[0].NAT != "cone" {
+			t.Fatalf("it counts %v s, behind a NAT of kind %q", r.WorkerSeconds, r.Ranks[0].NAT)
+		}
+		s.config.Used = s.Progress().Used
+		s = s.takeOver()
+		s.reconnect(1, 0, first(0))
+	}
+}
+
 func TestWorkersThatWaitForTheLogArePaidFor(t *testing.T) {
 	s := newHarness(t, 1)
 	expect := func(after time.Duration, want float64) {
