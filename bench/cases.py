@@ -71,7 +71,7 @@ def engines(data):
 
 
 ALL = {
-    "model": Case("the main job on 64 smaller workers in dilated time; by name also on 250 (35 GB), on 1000 (95 GB), and on 8", {
+    "model": Case("the main job on 64 smaller workers in dilated time; by name also on 250, 500 and 1000 (up to 95 GB), and on 8", {
         "flat": modelled(Model()),
         "burst": modelled(Model(burst=300 << 20, cores=48)),
         "faults": modelled(Model(faults=True)),
@@ -79,11 +79,12 @@ ALL = {
         "fast": modelled(Model(mbit=3000, cores=48)),
         # So small a worker spends most of its CPU on what does not shrink, so it is held to no limit.
         "250": modelled(Model(workers=250, cores=128, flags=("--cores", 1000))),
-        "1000": modelled(Model(workers=1000, shrink=32, cores=448, flags=("--cores", 1000))),
+        "500": modelled(Model(workers=500, cores=320, flags=("--cores", 1000))),
+        "1000": modelled(Model(workers=1000, shrink=32, cores=1024, flags=("--cores", 1000))),
         "symmetric": modelled(Model(flags=("--nat", "symmetric"))),
         "1000-symmetric": modelled(Model(workers=1000, shrink=32, cores=160, flags=("--cores", 1000, "--nat", "symmetric"))),
         "8": modelled(Model(workers=8, cores=4)),
-    }, extra=("250", "1000", "symmetric", "1000-symmetric", "8")),
+    }, extra=("250", "500", "1000", "symmetric", "1000-symmetric", "8")),
     "slice": Case("16 of the main job's 1,000 workers, with their rows, links and share of S3's requests", {
         "flat": clean(SLICE),
         "burst": clean(BURST),
