@@ -218,7 +218,9 @@ func (c *Call[T]) send(ctx context.Context, w *Watch) (value T, err error) {
 	if isRepeat {
 		k.client.retries.Add(1)
 	}
-	k.running.Add(1)
+	if k.running.Add(1) <= fewDownloads && k == k.client.Reading && c.Size >= SmallestPart {
+		ctx = forLongDownload(ctx)
+	}
 	defer k.running.Add(-1)
 	value, err = c.Try(ctx, w)
 	if err != nil && ctx.Err() != nil {
@@ -312,7 +314,7 @@ func (r *race[T]) review(ctx context.Context) {
 	if best.Bytes == size && r.Kind.running.Load() == 1 {
 		size /= idleDiscount
 	}
-	if best.lag >= r.Kind.threshold(size) && len(r.tries) < MostTries && r.stalled < mostStalled && !r.isOutOfTime() && r.Kind.takeTokens() {
+	if best.lag >= r.Kind.threshold(size) && len(r.tries) < MostTries && r.stalled < mostStalled && !r.isOutOfTime() && !isAtLeisure(ctx) && r.Kind.takeTokens() {
 		r.Kind.client.CloseIdleConnections() // If a NAT has dropped this connection, it has dropped them too.
 		r.enter(ctx, 0)
 	}
