@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"lockstep/internal/net/heal"
 	"lockstep/internal/net/punch"
@@ -37,6 +38,9 @@ type effort struct {
 	failures   int
 	dialAt     moment
 	ifRoutedAt moment // no dialling before this while there is another route
+	// A shortcut has been tried for so many seconds, and for one more at countAt.
+	seconds int
+	countAt moment
 
 	stalled bool   // its last link ended in silence, which the peer may not have noticed
 	callAt  moment // when to tell it so again
@@ -219,7 +223,7 @@ func (d *dialer) advance(p *peer) {
 func (d *dialer) remind(p *peer) {
 	if e := d.effort(p); e.stalled && !d.schedule.postpone(p, e.callAt) {
 		d.rendezvous.Call(p.Rank)
-		e.callAt = d.now + callInterval
+		e.callAt = d.now + callInterval*time.Duration(max(d.blockedPeers()/callsAtOnce, 1))
 		d.schedule.wakeAt(p, e.callAt)
 	}
 }

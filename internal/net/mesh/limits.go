@@ -21,6 +21,7 @@ const (
 	synResendTime     = 1250 * time.Millisecond // by when the kernel has sent a SYN twice
 	dialTimeout       = heal.MaxBackoff         // after which an unanswered socket is replaced
 	callInterval      = 4 * time.Second         // between reminders to a peer that its link is broken
+	callsAtOnce       = 8                       // broken links, beyond which they take turns, so that a network in trouble does not swamp the rendezvous
 	handshakeTimeout  = time.Minute
 	maxHandshakes     = 32              // begun by this end and not yet answered
 	handshakeSlotTime = 2 * time.Second // after which one no longer counts towards that
@@ -55,7 +56,6 @@ const (
 	leastSlowdown, storeSlowdown = 2.5, 0.5
 	weakShare                    = 64       // a rank may use 1/weakShare of its link on weak routes
 	leastBurst                   = 16 << 10 // or so many bytes a second
-	lightRequest                 = 64       // bytes
 	bulkTime                     = 2 * time.Second
 	timingGap                    = 50 * time.Millisecond  // between data and the Timing frame that follows it
 	timingGapPerPeer             = 5 * time.Millisecond   // between two such frames to one neighbour, for each neighbour

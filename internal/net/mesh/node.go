@@ -166,6 +166,9 @@ func (n *node) onHandshake(l *link) {
 
 func (n *node) onClosed(l *link, wasEstablished bool, why error) {
 	p := l.peer
+	if wasEstablished && p != nil && !l.isTunnel() && causeOf(why).Silent() {
+		n.routes.silentDeaths++
+	}
 	switch {
 	case l.isTunnel():
 		n.tunnels.tunnelClosed(l)

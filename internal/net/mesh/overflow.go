@@ -175,12 +175,10 @@ func (o *overflow) takes(p *peer, f *routedFrame) bool {
 		return false
 	}
 	why, onlyBulk := o.judge(p)
-	// A request may overtake other frames. One that only asks for data saves its call half of the store's round trip.
-	isLight := f.Kind == wire.Request && len(f.Payload) <= lightRequest && why == weakRoute && !o.routes.isStranded(p)
-	if onlyBulk && !isLight {
+	if onlyBulk {
 		o.spend(f.size())
 	}
-	taken := why != "" && !isLight && (!onlyBulk || o.now < o.bulkUntil)
+	taken := why != "" && (!onlyBulk || o.now < o.bulkUntil)
 	switch {
 	case !f.Kind.HasData():
 	case taken:

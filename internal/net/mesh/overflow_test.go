@@ -11,14 +11,14 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
-// storingNode returns rank 0 of three, whose loop does not run. All are registered behind one kind of gateway.
-func storingNode(t *testing.T, nat punch.Mapping, roundTrip time.Duration) *node {
+// storingNode returns rank 0 of three, whose loop does not run. All are registered behind cones.
+func storingNode(t *testing.T, roundTrip time.Duration) *node {
 	const ranks = 3
 	store := &Store{RoundTrip: roundTrip, Using: func([]bool) {}}
 	n := it.Must(newNode(Config{Credential: it.New().WithRanks(ranks).Worker(testJob, 0, 1), Ranks: ranks, Store: store}, new(rendezvous.Client)))
 	t.Cleanup(n.shutDown)
 	for r := range wire.Rank(ranks) {
-		address := punch.Address{Public: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 1, byte(r)}), 1), NAT: punch.NAT{Mapping: nat}}
+		address := punch.Address{Public: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 1, byte(r)}), 1), NAT: punch.NAT{Mapping: punch.Cone}}
 		n.onEntry(rendezvous.Entry{Peer: wire.Peer{Rank: r, Incarnation: 1}, Version: 1, Address: address})
 	}
 	return n
@@ -27,7 +27,7 @@ func storingNode(t *testing.T, nat punch.Mapping, roundTrip time.Duration) *node
 func TestALateRouteIsWaitedForAsLongAsTheStoreWouldTake(t *testing.T) {
 	for _, stalled := range []bool{false, true} {
 		strandedAt := func(roundTrip time.Duration) time.Duration {
-			n := storingNode(t, punch.Cone, roundTrip)
+			n := storingNode(t, roundTrip)
 			p := n.roster.neighbour(1)
 			for n.dialer.effort(p).stalled = stalled; !n.routes.isStranded(p); n.now += checkInterval {
 				n.overflow.review()
@@ -40,25 +40,5 @@ func TestALateRouteIsWaitedForAsLongAsTheStoreWouldTake(t *testing.T) {
 		if few, many := strandedAt(0), strandedAt(20*time.Second); many-few != 10*time.Second {
 			t.Errorf("stalled=%t: it turns to a quick store after %v, and to a slow one after %v", stalled, few, many)
 		}
-	}
-}
-
-func TestOnlyTheSmallestRequestsKeepToAWeakRouteWhileRowsTakeTheStore(t *testing.T) {
-	n := storingNode(t, punch.Symmetric, time.Second)
-	n.overflow.weigh(false)
-	p := n.roster.neighbour(1)
-	takes := func(kind wire.Kind, size int) bool {
-		return n.overflow.takes(p, &routedFrame{Frame: wire.CallFrame{Kind: kind, Payload: make([]byte, size)}.Frame()})
-	}
-	n.routes.setMultiHop(p, &link{peer: n.roster.neighbour(2), socket: 1})
-	if takes(wire.Reply, lightRequest) || !takes(wire.Reply, 16<<20) {
-		t.Fatal("only many bytes should turn it to the store")
-	}
-	if takes(wire.Request, lightRequest) || !takes(wire.Request, lightRequest+1) || !takes(wire.Reply, 1) || !takes(wire.Query, 1) {
-		t.Error("a small request alone may overtake what has gone through the store")
-	}
-	n.routes.setMultiHop(p, nil)
-	if n.routes.strand(p); !takes(wire.Request, 1) {
-		t.Error("a request waits for a route that has been given up")
 	}
 }

@@ -23,6 +23,9 @@ type peer struct {
 	version     uint32
 	address     punch.Address
 	certificate identity.Fingerprint
+
+	// noShortcut says that this worker's has failed, and is not dialled again at any address.
+	noShortcut bool
 }
 
 func (p *peer) isRegistered() bool { return p.version != 0 }

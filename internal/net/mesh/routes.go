@@ -16,6 +16,7 @@ type routeTable struct {
 	crowded       [route.Axes]bool
 	prefersRelays bool
 	stranded      int // entries
+	silentDeaths  int // of direct links, ever
 
 	progressAt  moment        // when a link or a route last came up
 	wasComplete bool          // there has been a route to every neighbour at once

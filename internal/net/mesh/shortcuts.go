@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"time"
+
 	"lockstep/internal/net/punch"
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/wire"
@@ -12,8 +14,20 @@ import (
 //
 // Streams stay on the grid, since a frame of theirs that overtakes another is dropped.
 
-// shortcutTries is how often a dial or a handshake may fail before the pair does without.
-const shortcutTries = 3
+// Hundreds of them can be more than a network carries, so they give way to the grid. See journal/one-hop.md.
+const (
+	// A worker dials one more pair in each shortcutGap. One that fails shortcutTries times is done without, and so is one that takes
+	// longer than shortcutSeconds. Those are counted one by one, so that a pause of the worker itself is only one.
+	shortcutGap, shortcutSeconds, shortcutTries = 2 * time.Millisecond, 4, 3
+	// If one link in silentOneIn has died in silence, and at least leastSilent, the cause is no dead worker, but a gateway that
+	// drops idle mappings or a network that drops packets. The other shortcuts would then fail one by one, each with a wait.
+	silentOneIn, leastSilent = 16, 8
+)
+
+// shunsShortcuts reports whether so many links have died that no shortcut is used or made any more. They are left open, since closing one costs reports of loss.
+func (t *routeTable) shunsShortcuts() bool {
+	return t.silentDeaths >= max(len(t.entries)/silentOneIn, leastSilent)
+}
 
 func (p *peer) isShortcut() bool { return p.axis == route.Apart }
 
@@ -31,15 +45,25 @@ func (r *roster) addShortcuts(most int) {
 // all ranks wait for its last link, whose handshake would queue behind hundreds. See journal/one-hop.md.
 func (d *dialer) advanceShortcut(p *peer) {
 	e, plan := d.effort(p), d.roster.plan(p)
-	switch l := e.connection(); {
-	case l != nil:
-		if !d.schedule.postpone(p, l.since+handshakeTimeout) {
-			d.links.close(l, errStalled)
-		}
-	case !p.isRegistered() || e.failures >= shortcutTries || plan.Method != punch.Connect && plan.Method != punch.Simultaneous:
+	switch {
+	case p.noShortcut || !p.isRegistered() || plan.Method != punch.Connect && plan.Method != punch.Simultaneous:
+		return
 	case !d.routes.wasComplete:
 		d.schedule.wakeAt(p, d.now+checkInterval/4)
-	default:
+		return
+	case e.countAt == 0:
+		apart := max(p.Rank-d.roster.self.Rank, d.roster.self.Rank-p.Rank)
+		e.dialAt = max(e.dialAt, d.now+shortcutGap*time.Duration(min(apart, d.roster.Ranks-apart)))
+		e.countAt = e.dialAt + time.Second
+	case d.now >= e.countAt:
+		e.seconds, e.countAt = e.seconds+1, d.now+time.Second
+	}
+	if e.failures >= shortcutTries || e.seconds >= shortcutSeconds || d.routes.shunsShortcuts() {
+		p.noShortcut = true
+		d.dropCandidates(p, nil)
+		return
+	}
+	if d.schedule.wakeAt(p, e.countAt); e.connection() == nil {
 		d.connect(p, plan)
 	}
 }
@@ -59,14 +83,14 @@ func (n *node) onShortcut(p *peer, l *link) {
 
 func (n *node) onShortcutBroke(l *link) {
 	n.routes.setDirect(l.peer, nil)
-	n.dialer.effort(l.peer).failures = shortcutTries
+	l.peer.noShortcut = true
 	n.forwarder.linkBroke(l)
 	n.overflow.routeChanged()
 }
 
 // shortcut returns the one that a frame should take, or nil.
 func (fw *forwarder) shortcut(f *routedFrame) *link {
-	if p := fw.roster.peers[f.To.Rank]; p != nil && p.isShortcut() && f.source == nil && (f.Kind.IsOfCall() || f.Kind == wire.Echo) {
+	if p := fw.roster.peers[f.To.Rank]; p != nil && p.isShortcut() && f.source == nil && (f.Kind.IsOfCall() || f.Kind == wire.Echo) && !fw.routes.shunsShortcuts() {
 		return fw.routes.direct(p)
 	}
 	return nil

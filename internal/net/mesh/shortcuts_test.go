@@ -1,10 +1,15 @@
 package mesh
 
 import (
+	"io"
+	"net"
+	"net/netip"
 	"testing"
 	"time"
 
 	"lockstep/internal/net/descriptors"
+	"lockstep/internal/net/punch"
+	"lockstep/internal/net/rendezvous"
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/identity"
 	it "lockstep/internal/proto/identity/identitytest"
@@ -69,6 +74,62 @@ func TestShortcutsWaitUntilTheGridIsComplete(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("no shortcut has come")
 		}
+	}
+}
+
+// hybridNode returns rank 0 of a complete grid, whose loop does not run. All others are registered at a port that never answers a handshake.
+func hybridNode(t *testing.T) (n *node, register func(p *peer)) {
+	const ranks = 36
+	mute := it.Must(net.Listen("tcp", it.AnyPort))
+	t.Cleanup(func() { _ = mute.Close() })
+	config := Config{Credential: it.New().WithRanks(ranks).Worker(testJob, 0, 1), Ranks: ranks, Grid: true, Shortcuts: true}
+	n = it.Must(newNode(config, new(rendezvous.Client)))
+	t.Cleanup(n.shutDown)
+	register = func(p *peer) {
+		address := punch.Address{Public: netip.MustParseAddrPort(mute.Addr().String()), NAT: punch.NAT{Mapping: punch.Cone}}
+		address.Private = netip.AddrPortFrom(address.Public.Addr(), uint16(1+p.version))
+		if p == n.roster.self {
+			address.Public = netip.MustParseAddrPort("127.0.0.2:1")
+		}
+		n.onEntry(rendezvous.Entry{Peer: wire.Peer{Rank: p.Rank, Incarnation: 1}, Version: p.version + 1, Address: address})
+	}
+	register(n.roster.self)
+	n.routes.wasComplete = true
+	return n, register
+}
+
+func TestAShortcutThatIsSlowToComeIsGivenUpForGood(t *testing.T) {
+	n, register := hybridNode(t)
+	p := n.roster.peers[7]
+	dialsFor := func() (took time.Duration) {
+		register(p)
+		for range 100 {
+			n.dialer.advanceShortcut(p)
+			n.now, took = n.now+checkInterval, took+checkInterval*time.Duration(len(n.links.sockets))
+		}
+		return took
+	}
+	if first, afterAMove := dialsFor(), dialsFor(); first == 0 || first > (shortcutSeconds+1)*time.Second || afterAMove > 0 {
+		t.Errorf("it is dialled for %v, and at a new address for %v", first, afterAMove)
+	}
+}
+
+func TestNoShortcutIsUsedOnceManyLinksHaveDiedInSilence(t *testing.T) {
+	n, register := hybridNode(t)
+	shortcuts := n.roster.all[len(n.roster.neighbours):]
+	for _, p := range shortcuts {
+		register(p)
+		n.routes.setDirect(p, &link{peer: p, state: established})
+	}
+	call := routedFrame{Frame: wire.Frame{Kind: wire.Request, To: shortcuts[0].Peer}}
+	for i, p := range shortcuts[1 : 1+2*leastSilent] {
+		if n.forwarder.shortcut(&call) == nil {
+			t.Fatalf("shortcuts are shunned after %d have ended", i)
+		}
+		n.onClosed(n.routes.direct(p), true, [...]error{io.EOF, errStalled}[i%2])
+	}
+	if n.forwarder.shortcut(&call) != nil {
+		t.Error("a call takes a shortcut that is likely to be dead")
 	}
 }
 
