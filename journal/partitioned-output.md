@@ -34,6 +34,12 @@ A rank that leaves its rows discards its file. With many files, some are durable
 A job destroys the uploads of earlier jobs in its location, but not those of a job in a directory below it. `chrom=1/part-...` could now be either, and 24 jobs, one for each such directory, is just
 what people did before. So a partitioned file's name says how deep it lies.
 
+## Seals
+
+A partitioned output once had one [seal](seals.md), at its end. It now follows the rule of a flat one: a seal names a prefix of every file, and comes when that is cheap.
+That is when half of the open files have a part's bytes. The others are ended, so a seal never adds more files than parts. A table that is sorted by partition has one or two files open, and is sealed about as often as a flat output.
+Rows in no order among 24 partitions would need 60 MiB for a seal, and 24 writes, so many ranks do without. We did not time this. Ending every file at each wave was not built: it multiplies the files by the waves.
+
 ## Values
 
 Only strings, integers, dates and booleans can be in a path, since readers disagree on how to spell the rest. Characters are escaped as in Hive. A string that equals the name of the default partition fails the job:
