@@ -183,8 +183,8 @@ func (f *faults) beforeRound(next *lockstep.Plan) {
 		shrink(&task.Sizes)
 	}
 	if len(task.Work) == 1 && task.Query.Stages[max(task.Work[0].Stage, 0)].Sink.Spool != nil && has(task, plan.Scanning) && task.Query.Sets[flow.Own].Buckets == 0 {
-		if inFourWaves(next.Shares); task.Query.Stages[0].Sink.Spool.Parts > 1 && f.job.tinyBuffers { // as on slow links
-			task.Query.Stages[0].Sink.Spool.Owners, task.Query.Stages[0].Sink.Spool.Codec = len(next.Shares), parquet.Zstd
+		if inFourWaves(next.Shares); f.job.tinyBuffers { // as on slow links
+			task.Query.Stages[0].Sink.Spool.Codec = parquet.Zstd
 		}
 	}
 	if len(next.Shares) > 1 && oneIn(f.random, 2) { // as in a long round

@@ -130,9 +130,6 @@ type Spool struct {
 	Key         []int  `json:",omitempty"`
 	Against     []byte `json:",omitempty"`
 	Scale, Seed uint64 `json:",omitempty"`
-	// Owners, if above 1, puts each part's rows in the order of their buckets, to one in so many. If a set is then filled with a part on
-	// that many ranks, each reads mostly its own rows, and few have to be sent. Nothing but the time depends on that.
-	Owners int `json:",omitempty"`
 	// Codec is Snappy if it is empty.
 	Codec parquet.Codec `json:",omitempty"`
 	// Ordered is as in a Write.

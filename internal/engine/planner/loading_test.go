@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
 )
@@ -89,18 +90,16 @@ func TestPassesAreSmallForAsLongAsWorkersKeepDying(t *testing.T) {
 	}
 }
 
-func TestAPartOfASpilledJoinTakesOneRoundAndIsWrittenByOwner(t *testing.T) {
-	for rate, owners := range map[int64]int{78e6: 10, 5e6: 0, 0: 0} {
-		saved := &lockstep.Saved{Ranks: 10, Limits: lockstep.Limits{Memory: 3 * plan.GiB, LinkRate: rate}}
-		j, root := madeUpJoin(saved, inner, [2]int{225, 750})
-		var err error
-		j.Setting.Plan = PlanLookup
-		j.flow, err = flow.New(root, len(j.Tables), j.Setting.room())
-		must(t, err)
-		steps, err := j.foresee()
-		must(t, err)
-		if spill, part := steps[0], steps[len(steps)-1]; spill.spoolOwners() != owners || part.rounds(part.rest(joining)) > 1 {
-			t.Errorf("at %d bytes a second a spool has %d owners, and a part takes %d rounds", rate, spill.spoolOwners(), part.rounds(part.rest(joining)))
-		}
+func TestAPartOfASpilledJoinTakesOneRound(t *testing.T) {
+	saved := &lockstep.Saved{Ranks: 10, Limits: lockstep.Limits{Memory: 3 * plan.GiB, LinkRate: 78e6}}
+	j, root := madeUpJoin(saved, inner, [2]int{225, 750})
+	var err error
+	j.Setting.Plan = PlanLookup
+	j.flow, err = flow.New(root, len(j.Tables), j.Setting.room())
+	must(t, err)
+	steps, err := j.foresee()
+	must(t, err)
+	if spill, part := steps[0], steps[len(steps)-1]; spill.SpoolCodec != parquet.Zstd || part.rounds(part.rest(joining)) > 1 {
+		t.Errorf("a spool has the codec %q, and a part takes %d rounds", spill.SpoolCodec, part.rounds(part.rest(joining)))
 	}
 }

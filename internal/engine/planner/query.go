@@ -5,7 +5,6 @@ import (
 
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/flow"
-	"lockstep/internal/engine/op/spool"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/schedule"
 	"lockstep/internal/engine/skew"
@@ -94,25 +93,10 @@ func (p *step) isOrdered(kind PlanKind) bool {
 	return p.spec.Sorted || kind == PlanLookup && p.spec.Probe != nil && !p.tables[skew.Probe].Spooled && p.keepsOrder(kind)
 }
 
-// spoolOwners returns the plan.Spool's. They spare a slow link the exchange of each part. But every rank then reads from every
-// other's objects, in row groups that are as many times smaller. Those end at each seal, and whenever the sink's room is full.
-func (p *step) spoolOwners() int {
-	const mostRanks, leastGroup = 64, 256 * plan.KiB
-	ranks, s := p.saved.Ranks, p.spec.Spool
-	if !p.slowLink() || s.Parts < 2 || s.Ordered || ranks > mostRanks {
-		return 0
-	}
-	slots, held := float64(ranks*s.Parts), float64(new(p.sizes(p.rest(probing))).DirectoriesRoom(p.saved.Memory)/2)*p.tables[skew.Probe].packing()
-	if sealing := spool.RequestTime.Seconds(); min(held/slots, sealing*float64(p.saved.LinkRate)) < leastGroup || slots*sealing > partLoading*p.life() {
-		return 0
-	}
-	return ranks
-}
-
 func (p *step) sink(kind PlanKind, pairs bool) plan.Sink {
 	if p.spec.Spool != nil {
 		sink := *p.spec.Spool
-		sink.Owners, sink.Codec = p.spoolOwners(), p.SpoolCodec
+		sink.Codec = p.SpoolCodec
 		return plan.Sink{Spool: &sink}
 	}
 	out := &p.job.Output

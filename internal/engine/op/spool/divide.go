@@ -1,9 +1,10 @@
 package spool
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
@@ -14,20 +15,17 @@ import (
 )
 
 // A divider collects the rows of all parts in one batch. When its room is full it sorts them, and makes a row group
-// for each slot with one encoder. So its memory does not grow with the parts. Goroutines may share it.
-//
-// A slot is the rows of one part that have one owner. Those of a part are adjacent.
+// for each part with one encoder. So its memory does not grow with the parts. Goroutines may share it.
 type divider struct {
-	*plan.Spool
-	slots  int
+	parts  int
 	format *key.Format
 	room   int
 
-	mu        sync.Mutex
-	to        *encoder
-	held      *columnar.Batch
-	slotOfRow []int32 // by row of held
-	keyless   int     // counts the rows that may be in any slot
+	mu      sync.Mutex
+	to      *encoder
+	held    *columnar.Batch
+	partOf  []int32 // by row of held
+	keyless int     // counts the rows that may be in any part
 
 	keys          key.Keys
 	coming, order []int32
@@ -35,14 +33,14 @@ type divider struct {
 }
 
 const (
-	// sortBytes is what a row takes in slotOfRow and in order.
+	// sortBytes is what a row takes in partOf and in order.
 	sortBytes = 8
 	// chunkBytes of rows are added or gathered at a time.
 	chunkBytes = 256 * plan.KiB
 )
 
 func newDivider(p *plan.Spool, seed uint64, schema *columnar.Schema, room int, to *encoder) (*divider, error) {
-	d := &divider{Spool: p, slots: slotsOf(p), room: room, to: to, held: columnar.NewBatch(schema)}
+	d := &divider{parts: p.Parts, room: room, to: to, held: columnar.NewBatch(schema)}
 	if p.Scale != 0 {
 		d.format = key.Places(schema, p.Scale)
 		return d, nil
@@ -55,33 +53,21 @@ func newDivider(p *plan.Spool, seed uint64, schema *columnar.Schema, room int, t
 		}
 		fields = new(op.Want).FieldsOf(against)
 	}
-	d.format = key.Of(schema, p.Key, against, fields, seed)
+	// With the seed of a set, or of an earlier division, a part's rows would all fall in a few buckets or parts.
+	d.format = key.Of(schema, p.Key, against, fields, xxh3.Hash(mem.AppendNumbers(nil, int64(seed), int64(p.Seed))))
 	return d, nil
-}
-
-func slotsOf(p *plan.Spool) int { return max(p.Parts, 1) * max(p.Owners, 1) }
-
-// slotOf takes the hash that a row has in a set.
-func (d *divider) slotOf(hash uint64) int {
-	if d.Scale != 0 { // The bits that follow those of the part say where a place is within it.
-		return place.BucketOf(hash, d.slots)
-	}
-	// By the hash itself, or the seed of an earlier division, a part's rows would all fall in a few buckets or parts.
-	high, low := bits.Mul64(hash^d.Seed, 0x9e3779b97f4a7c15)
-	owners := max(d.Owners, 1)
-	return place.BucketOf((high^low)*0xd6e8feb86659fd93, d.Parts)*owners + place.BucketOf(hash, owners)
 }
 
 func (d *divider) add(b *columnar.Batch) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	slots := d.slotsOfRows(b)
-	for from, step := 0, chunkRows(b); from < len(slots); from += step {
-		to := min(from+step, len(slots))
+	parts := d.partsOf(b)
+	for from, step := 0, chunkRows(b); from < len(parts); from += step {
+		to := min(from+step, len(parts))
 		d.held.Append(b, from, to)
 		d.held.Flatten() // A dictionary may not outlast its batch.
-		d.slotOfRow = append(d.slotOfRow, slots[from:to]...)
-		if d.held.Size()+sortBytes*len(d.slotOfRow) < d.room/2 && capacity(d.held) <= d.room { // Columns grow by doubling.
+		d.partOf = append(d.partOf, parts[from:to]...)
+		if d.held.Size()+sortBytes*len(d.partOf) < d.room/2 && capacity(d.held) <= d.room { // Columns grow by doubling.
 			continue
 		}
 		if err := d.flush(); err != nil {
@@ -101,34 +87,34 @@ func capacity(b *columnar.Batch) (bytes int) {
 
 func chunkRows(b *columnar.Batch) int { return max(chunkBytes*b.Rows()/max(b.Size(), 1), 1) }
 
-func (d *divider) slotsOfRows(b *columnar.Batch) []int32 {
-	slots := mem.Resize(&d.coming, b.Rows())
+func (d *divider) partsOf(b *columnar.Batch) []int32 {
+	parts := mem.Resize(&d.coming, b.Rows())
 	d.format.Read(b, &d.keys)
 	for row, hash := range d.keys.Hashes {
-		if slots[row] = int32(d.slotOf(hash)); d.keys.Null[row] {
-			slots[row] = int32(d.keyless % d.slots)
+		if parts[row] = int32(place.BucketOf(hash, d.parts)); d.keys.Null[row] {
+			parts[row] = int32(d.keyless % d.parts)
 			d.keyless++
 		}
 	}
-	return slots
+	return parts
 }
 
-// flush encodes all that it holds. Each slot's rows keep their order. No other goroutine may be adding.
+// flush encodes all that it holds. Each part's rows keep their order. No other goroutine may be adding.
 func (d *divider) flush() error {
-	next, order := make([]int32, d.slots+1), mem.Resize(&d.order, len(d.slotOfRow))
-	for _, slot := range d.slotOfRow {
-		next[slot+1]++
+	next, order := make([]int32, d.parts+1), mem.Resize(&d.order, len(d.partOf))
+	for _, part := range d.partOf {
+		next[part+1]++
 	}
-	for slot := range d.slots {
-		next[slot+1] += next[slot]
+	for part := range d.parts {
+		next[part+1] += next[part]
 	}
-	for row, slot := range d.slotOfRow {
-		order[next[slot]] = int32(row)
-		next[slot]++
+	for row, part := range d.partOf {
+		order[next[part]] = int32(row)
+		next[part]++
 	}
 	first, step := int32(0), chunkRows(d.held)
-	for slot, end := range next[:d.slots] {
-		d.to.slot = slot
+	for part, end := range next[:d.parts] {
+		d.to.part = part
 		for rows := range slices.Chunk(order[first:end], step) {
 			if err := d.to.Write(op.Keep(&d.chunk, d.held, rows)); err != nil {
 				return err
@@ -142,6 +128,6 @@ func (d *divider) flush() error {
 	if d.held.Reset(); capacity(d.held) > d.room { // Other columns were the large ones before.
 		d.held, d.chunk = d.held.Take(nil), columnar.Batch{}
 	}
-	d.slotOfRow = d.slotOfRow[:0]
+	d.partOf = d.partOf[:0]
 	return nil
 }

@@ -63,11 +63,10 @@ type objects struct {
 	schema    *columnar.Schema
 	options   parquet.WriteOptions
 	mostIndex int
-	owners    int // as in a plan.Spool, but at least 1
 
 	mu       sync.Mutex // for the rest, while a morsel is taken
 	position int64
-	// These are of the object that is being written. open has, by slot, the section that is at position.
+	// These are of the object that is being written. open has, by part, the section that is at position.
 	out            *lockstep.ScratchWriter
 	written        int64
 	indexBytes     int
@@ -122,23 +121,21 @@ func (o *objects) moveTo(position int64) {
 	clear(o.open)
 }
 
-// add has put write a row group to the file of some slot. Goroutines may call it at once.
-func (o *objects) add(slot int, put func(*parquet.Writer) error) (err error) {
+// add has put write a row group to the file of some part. Goroutines may call it at once.
+func (o *objects) add(part int, put func(*parquet.Writer) error) (err error) {
 	const extentBytes = 16
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.out == nil {
 		o.out = o.begin()
 	}
-	s := o.open[slot]
+	s := o.open[part]
 	if s == nil {
-		if s = (&section{of: o, part: int64(slot / o.owners), position: o.position}); o.owners > 1 {
-			s.position = int64(slot % o.owners)
-		}
+		s = &section{of: o, part: int64(part), position: o.position}
 		if s.file, err = parquet.NewBareWriter(s, o.schema, o.options); err != nil {
 			return err
 		}
-		o.open[slot], o.sections = s, append(o.sections, s)
+		o.open[part], o.sections = s, append(o.sections, s)
 	}
 	before := len(s.file.Index())
 	if err := put(s.file); err != nil {
@@ -194,10 +191,10 @@ func (o *objects) tail() (l location, tail []byte, allRows int64) {
 	return l, tail, allRows
 }
 
-// An encoder makes row groups for one slot at a time.
+// An encoder makes row groups for one part at a time.
 type encoder struct {
 	*parquet.RowGroupWriter
-	slot int
+	part int
 	// wait, if not nil, returns when it is the turn of its rows.
 	wait func() error
 }
@@ -214,7 +211,7 @@ func (o *objects) newEncoder() (*encoder, error) {
 				return err
 			}
 		}
-		return o.add(e.slot, put)
+		return o.add(e.part, put)
 	}
 	return e, nil
 }

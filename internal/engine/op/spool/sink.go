@@ -26,10 +26,10 @@ const (
 	mostGroupBytes = 2 * plan.MiB
 	// leastRoomPart of a worker's memory is for dividing rows, whatever the plan gives. Less would make row groups of a few rows.
 	leastRoomPart = 16
-	// Goroutines take turns at one divider unless each can have leastPartRoom for every slot, since each row group costs its reader a request.
+	// Goroutines take turns at one divider unless each can have leastPartRoom for every part, since each row group costs its reader a request.
 	leastPartRoom = 512 * plan.KiB
-	// RequestTime is about how long a reader waits for a row group. A seal gives each further slot one more, and must follow as much work.
-	RequestTime = 20 * time.Millisecond
+	// A seal gives each further part one more row group, for which a reader waits about requestTime. So it must follow as much work.
+	requestTime = 20 * time.Millisecond
 )
 
 // A Sink is a plan.Spool as an op.Sink. It must be ended or discarded.
@@ -52,19 +52,19 @@ type Sink struct {
 // New returns a Sink for rows of some schema, which lasts as long as ctx. seed is the query's.
 // o.Room is for dividing the rows into parts.
 func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, schema *columnar.Schema, o write.Options) (*Sink, error) {
-	slots, streams, room := slotsOf(p), max(o.Streams, 1), max(o.Room, int(r.Memory()/leastRoomPart))
+	parts, streams, room := max(p.Parts, 1), max(o.Streams, 1), max(o.Room, int(r.Memory()/leastRoomPart))
 	lanes, options := streams, parquet.WriteOptions{Codec: cmp.Or(p.Codec, parquet.Snappy), GroupBytes: mostGroupBytes}
 	if o.GroupBytes > 0 {
 		options.GroupBytes = min(o.GroupBytes, mostGroupBytes)
 	}
-	if slots > 1 {
+	if parts > 1 {
 		if p.Ordered {
 			streams = 1
 		}
-		lanes = min(max(room/slots/leastPartRoom, 1), streams)
+		lanes = min(max(room/parts/leastPartRoom, 1), streams)
 	}
 	s := &Sink{ordered: p.Ordered, origin: o.Position}
-	s.objects = &objects{begin: func() *lockstep.ScratchWriter { return r.Scratch(ctx) }, schema: schema, options: options, mostIndex: room / 8, owners: max(p.Owners, 1), open: make([]*section, slots)}
+	s.objects = &objects{begin: func() *lockstep.ScratchWriter { return r.Scratch(ctx) }, schema: schema, options: options, mostIndex: room / 8, open: make([]*section, parts)}
 	s.want = op.Want{Last: true, GroupBytes: options.GroupBytes, Progress: o.Progress}
 	var writes []func(*columnar.Batch) error
 	for i := range streams {
@@ -75,7 +75,7 @@ func New(ctx context.Context, r *lockstep.Round, p *plan.Spool, seed uint64, sch
 				return nil, err
 			}
 			add, flush := e.Write, e.Flush
-			if slots > 1 {
+			if parts > 1 {
 				d, err := newDivider(p, seed, schema, room/lanes, e)
 				if err != nil {
 					return nil, err
@@ -123,7 +123,7 @@ func (s *Sink) Flush() {
 
 // CanSeal reports whether a seal would save more than it costs the readers. The first always does, since it lets the round count something.
 func (s *Sink) CanSeal() bool {
-	return time.Since(s.sealedAt) >= time.Duration(len(s.objects.open)-1)*RequestTime
+	return time.Since(s.sealedAt) >= time.Duration(len(s.objects.open)-1)*requestTime
 }
 
 // Seal is for the time between two Takes. Once all rows so far are durable it calls then: from another goroutine, in the

@@ -17,7 +17,6 @@ import (
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
-	"lockstep/internal/engine/key"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/scan"
 	"lockstep/internal/engine/op/write"
@@ -170,9 +169,7 @@ func numbered(morsels, rows int) (all []batches) {
 func TestEachRowIsInOnePartWithAllOthersOfItsKey(t *testing.T) {
 	const rows, scale = 600_000, 1 << 44
 	padded := keyed.Nullable(1, 2)
-	for _, p := range []plan.Spool{{Parts: 300, Key: []int{0}, Against: keyed.Select(2).Marshal()}, {Parts: 2, Key: []int{0}}, {Parts: 64, Scale: scale},
-		{Parts: 3, Owners: 7, Key: []int{0}, Codec: parquet.Zstd}, {Parts: 8, Owners: 5, Scale: scale * 3 / 2},
-	} {
+	for _, p := range []plan.Spool{{Parts: 300, Key: []int{0}, Against: keyed.Select(2).Marshal()}, {Parts: 2, Key: []int{0}, Codec: parquet.Zstd}, {Parts: 64, Scale: scale}} {
 		spooled(t, &p, numbered(12, rows/12), func(ctx context.Context, wheres [][]byte) error {
 			sizes, err := Sizes(ctx, wheres, p.Parts)
 			partOf, times := map[int32]int{}, make([]int, rows)
@@ -185,7 +182,7 @@ func TestEachRowIsInOnePartWithAllOthersOfItsKey(t *testing.T) {
 					k := columnar.Values[int32](&b.Columns[0])[row]
 					want, known := partOf[k]
 					if p.Scale != 0 {
-						want = place.BucketOf(n*p.Scale, p.Parts)
+						want = place.BucketOf(n*scale, p.Parts)
 					} else if !known || n%10 == 0 {
 						want, partOf[k] = part, part
 					}
@@ -200,28 +197,6 @@ func TestEachRowIsInOnePartWithAllOthersOfItsKey(t *testing.T) {
 			return nil
 		})
 	}
-}
-
-func TestAPartsRowsAreInTheOrderOfTheirOwners(t *testing.T) {
-	p := plan.Spool{Parts: 3, Owners: 5, Key: []int{0}, Seed: 1}
-	spooled(t, &p, numbered(6, 5000), func(ctx context.Context, wheres [][]byte) error {
-		b, err := read(ctx, wheres, keyed, 1, nil)
-		if err != nil {
-			return err
-		}
-		var keys key.Keys
-		var owners []int
-		key.Of(keyed, p.Key, keyed, p.Key, 7).Read(b, &keys)
-		for row, hash := range keys.Hashes {
-			if !keys.Null[row] {
-				owners = append(owners, place.Servers{Buckets: p.Owners * place.Cut, Ranks: p.Owners}.Owner(place.BucketOf(hash, p.Owners*place.Cut)))
-			}
-		}
-		if runs := slices.Compact(owners); !slices.Equal(runs, []int{0, 1, 2, 3, 4}) {
-			t.Errorf("the rows are in %d runs of one owner", len(runs))
-		}
-		return nil
-	})
 }
 
 func TestPartsShareObjectsAndTheirIndexesAreReadOnce(t *testing.T) {
