@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -25,6 +26,9 @@ const (
 	// maxRefusals is how often a new worker may find nobody on a way to the
 	// coordinator that launched it. No other would honour its ticket.
 	maxRefusals = 3
+	// While there is no coordinator, all of a job's workers together dial one address so often a second. A relay
+	// needs a handshake to say that it has none, and may share its machine with the coordinator that is coming.
+	dialsPerSecond, relayDialsPerSecond = 4000, 1000
 )
 
 var errLauncherGone = errors.New("the coordinator that launched it has gone")
@@ -33,6 +37,15 @@ var errLauncherGone = errors.New("the coordinator that launched it has gone")
 type way struct {
 	address string
 	relayed bool // the address is a relay's
+}
+
+// retryAfter returns how long one of so many ranks waits after it has found nobody that way.
+func (w way) retryAfter(ranks int) time.Duration {
+	mean := time.Duration(ranks) * time.Second / dialsPerSecond
+	if w.relayed {
+		mean = time.Duration(ranks) * time.Second / relayDialsPerSecond
+	}
+	return max(pollInterval, mean/2+rand.N(mean+1))
 }
 
 // dialers try all ways at once, for one search.
@@ -73,11 +86,12 @@ func (c *coordinatorClient) relays() []string {
 // that one is frozen, or busy, and a thousand more handshakes would not help.
 // A relay's kernel says as much only of the way through that relay.
 func (d *dialers) keepDialing(ctx context.Context, w way, wait time.Duration) error {
-	for refusals := 0; ; wait = pollInterval {
+	for refusals := 0; ; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(wait):
+			wait = pollInterval
 		}
 		old, except := d.client.current(), ""
 		_, pathWorks := old.state()
@@ -94,6 +108,7 @@ func (d *dialers) keepDialing(ctx context.Context, w way, wait time.Duration) er
 			}
 		}
 		if err != nil {
+			wait = w.retryAfter(d.client.credential.Name.Ranks)
 			continue
 		}
 		if !pathWorks || conn.coordinator != old.coordinator { // That one may be frozen, and its successor must not wait.

@@ -203,7 +203,7 @@ func New(c Config, log *joblog.History) *Machine {
 	}
 	for r := range m.ranks {
 		if c.Takeover {
-			m.ranks[r].launchAt = m.now + ReconnectGrace
+			m.ranks[r].launchAt = m.now + max(ReconnectGrace, reconnectPerRank*time.Duration(len(m.ranks)))
 		} else {
 			m.launch(wire.Rank(r))
 		}

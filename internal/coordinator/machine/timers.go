@@ -16,8 +16,8 @@ const (
 	// TickInterval is how often a driver should call Tick.
 	TickInterval = 50 * time.Millisecond
 
-	// ReconnectGrace is how long a new coordinator waits for survivors.
-	ReconnectGrace = 3 * time.Second
+	// ReconnectGrace is how long a new coordinator waits for survivors. Thousands take turns, and get reconnectPerRank each.
+	ReconnectGrace, reconnectPerRank = 3 * time.Second, 2500 * time.Microsecond
 	// firstArrivalGrace replaces arrivalGrace until the first worker has arrived.
 	// After that, no launch is repeated while more of the first workers keep arriving.
 	firstArrivalGrace = 10 * time.Second
