@@ -449,7 +449,6 @@ func (r *rowDealer) deal() {
 	if len(o.takers) == 0 {
 		return
 	}
-	defer r.insure(&o)
 	soonest := slices.MinFunc(o.takers, func(a, b *worker) int { return cmp.Compare(a.free, b.free) }).free
 	// Each copy that is late too makes it likelier that the next would be.
 	o.late = slices.DeleteFunc(o.late, func(s *slice) bool {
@@ -484,29 +483,6 @@ func (r *rowDealer) deal() {
 		}
 		for _, w := range holders {
 			r.relieve(w, &o)
-		}
-	}
-}
-
-// insure gives idle workers copies of the slices that only one has, if workers die so often that some of those are likely to.
-func (r *rowDealer) insure(o *outlook) {
-	const leastRisk = 0.02 // for a worker, in a second
-	if r.lost < hastyLosses || o.pace == 0 || float64(r.lost) < leastRisk*r.now.Seconds()*float64(len(r.workers)) {
-		return
-	}
-	var lone []*slice
-	for _, s := range r.shares {
-		for _, part := range s.slices {
-			if r.isToDo(part) && len(part.holders) == 1 && (r.IsRigid == nil || !r.IsRigid(part.Span)) {
-				lone = append(lone, part)
-			}
-		}
-	}
-	slices.SortFunc(lone, func(a, b *slice) int { return cmp.Compare(b.eta, a.eta) })
-	for _, w := range o.takers {
-		if len(lone) > 0 && len(w.tasks) == 0 && !r.isSlow(w) {
-			r.give(w, lone[0])
-			lone = lone[1:]
 		}
 	}
 }
