@@ -34,6 +34,9 @@ One of 16 workers dies each second. A trace showed three losses:
 | Rows that had outlived three workers were left to another round, as the likely cause. With such luck that was common, and cost 8 s | They get six workers, if three others have died without them and some rows count |
 | Every wave asks every rank, so it meets a death that nobody has noticed yet, and its second servers meet the next. A wave takes 3.5 s for 1 | None. Two waves would have to ask at once, and each leaves out the keys of the one before |
 
+In the tail, each death of a holder costs another 3 s. We let idle workers copy every morsel that only one other had (dc644561). With five seeds in turns it took 27.4 to 29.5 s, and 26.9 to 32.8 without, so we took it out.
+Those times have 3 s in which the command waits for the last events of workers that died unnoticed at the end. It does so only with `--events`.
+
 With five such jobs on four cores, waves took about as long as a life, and four of them needed 180 s. Nothing was lost, but so many deaths leave no margin for a second trouble.
 
 ## What grows with the ranks
