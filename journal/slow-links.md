@@ -55,4 +55,10 @@ An earlier try to leave them to the clock [failed](work-by-the-piece.md#what-fai
 
 8M rows on four workers at 16 Mbit/s take 71 to 79 s. With lives of 16 s they took 130 s before these three, and 102 after. They were not timed apart.
 
+`bench/run lifetimes` took 0.95, 1.07 and 1.58 times its clean run of 165 s for 2, 5 and 10 lifetimes, where it had taken 1.04, 1.36 and 1.67. These are single runs, and the last shared its cores with tests.
+**The last misses its goal of 1.3.** Its row groups have 8 MB, which take the link a third of a life of 16 s, so its rounds get no surplus. Each has about one wave, which is downloaded and then uploaded: 12.4 s for 8.6 MB of output.
+It would take waves smaller than a row group that are still fetched ahead, or a recut of such groups.
+
 `pace.go` stays. Builds, shuffles and row groups that fill a life count whole, so those rounds must still be planned to fit.
+So do two other things that we meant to delete. A sampling round waits by `Round.Rest`, which is also public. And the engine does replay: a worker can die between its checkpoint and the round's saving.
+`run` and `schedule` now have about 4,900 lines, against 3,787 before work counted by the piece.

@@ -23,3 +23,25 @@ Unless a row says otherwise, 3M x 450,000 narrow rows are joined on 16 workers o
 - **The job with short lives fails,** saying that its workers spend most of their lives on starting and loading. Both runs replaced 96 workers and read 771 MB. There was no time for a third turn.
   [Its row groups are too large for a life](parts-that-fit-a-life.md#what-it-gains-by-itself).
 - **One row group is read three times over:** 347 to 349 MB, against 115 to 123 with small ones.
+
+## The first four again
+
+These are of 7639881d, with [slow links spared](slow-links.md) and [the newer estimates](who-is-late.md), by the same method. Two jobs at a time shared four cores.
+
+| Setting | Clean, s | Seconds | Median of the turns' ratios | Goal |
+|---|---|---|--:|---|
+| A worker dies silently every second | 12.3, 12.4, 12.2 | 28.6, 31.4, 28.4 | 2.33 | 2.5: met, but one turn had 2.54 |
+| Twelve slow links | 15.1, 15.0, 15.2 | 17.2, 16.8, 17.5 | 1.14 | 1.5: met |
+| The hot key | 9.9, 9.7, 10.2 | 13.6, 13.3, 12.5 | 1.37 | 1.5: met |
+| One row group | 12.1, 12.4, 12.3 | 27.8, 26.7, 27.8 | 2.26 | 2.5: met |
+
+Single runs of other sizes and moments, at about that commit:
+
+| Setting | Times the clean run |
+|---|--:|
+| Deaths, with three times the rows and the links | 2.18 |
+| Deaths, with five seeds | 2.2 to 2.7 |
+| Deaths from 0.5 s on, before any bucket is saved | **2.7** |
+| Twelve slow links, with three times the rows and the links | 1.31 |
+| Twelve links become slow after 2 s | 1.47 |
+| Eight links have a tenth of the others' rate | **1.53** |

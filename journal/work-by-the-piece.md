@@ -89,7 +89,7 @@ With the old pace and the clock only as a limit it was 128,000. So `pace.go` sta
 
 ## Left to do
 
-- When most workers are slow, the dealer learns it only from seals that do not come, about 14 s into that job. Until then they ask for waves that they will never write, over the links that all answers need. An early measure of each link would let it call them off, and have askers turn to second servers.
+- When most workers are slow, the dealer learns it only from seals that do not come, about 14 s into that job. Until then they ask for waves that they will never write, over the links that all answers need. An early measure of each link would let it call them off, and have askers turn to second servers. [That came later](slow-links.md), in another way.
 - A spool or a partitioned output has one seal, so a death loses a share of the round.
 - A pass of a shuffle counts for a bucket whole or not at all.
 - A successor begins its rank's buckets anew although they are sealed. The round does not wait for that.
