@@ -127,7 +127,8 @@ type race[T any] struct {
 // runningTry is one try of a call.
 type runningTry[T any] struct {
 	Watch
-	answer chan Outcome[T] // has room for its one value
+	answer  chan Outcome[T] // has room for its one value
+	isHedge bool
 }
 
 // Run returns when a try succeeds or fails for good, or when tries have been
@@ -173,7 +174,7 @@ func (c Call[T]) Run(ctx context.Context) (value T, err error) {
 // enter starts a try after a pause.
 func (r *race[T]) enter(ctx context.Context, pause time.Duration) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx)) // a loser may outlive the call
-	e, earlier := &runningTry[T]{Watch{kind: r.Kind, cuts: r.cuts, Cancel: cancel, body: &r.body, size: r.Size}, make(chan Outcome[T], 1)}, r.entered
+	e, earlier := &runningTry[T]{Watch{kind: r.Kind, cuts: r.cuts, Cancel: cancel, body: &r.body, size: r.Size}, make(chan Outcome[T], 1), len(r.tries) > 0}, r.entered
 	r.tries = append(r.tries, e)
 	r.entered++
 	go func() {
@@ -331,7 +332,9 @@ func (r *race[T]) drop(hasLost func(Progress) bool) bool {
 			r.Follow(e.answer)
 		default:
 			e.Cancel(ErrLost)
-			<-e.answer
+			if <-e.answer; e.isHedge && e.Progress() == (Progress{}) { // It was still waiting for its turn.
+				r.Kind.returnTokens()
+			}
 		}
 		return true
 	})

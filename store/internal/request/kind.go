@@ -121,7 +121,7 @@ func (k *Kind) takeTokens() bool {
 	return true
 }
 
-// returnTokens is for a hedge that was refused, and took nothing of the link. The window paces
+// returnTokens is for a hedge that was refused or never sent, and took nothing of the link. The window paces
 // those. If they cost tokens too, none would be left when the store takes requests again.
 func (k *Kind) returnTokens() {
 	k.mu.Lock()

@@ -231,3 +231,31 @@ func TestAWriteAtLeisureIsHedgedOnlyOnceItIsWaitedFor(t *testing.T) {
 		})
 	}
 }
+
+func TestAPartThatBeginsSlowlyAndEndsInBuffersIsNotSentTwice(t *testing.T) {
+	onUplink(t, func(l *uplink) {
+		const head = LargestPart / 4
+		l.send(1, 1, func(ctx context.Context, w *Watch) (err error) {
+			for range 52 {
+				err = errors.Join(err, Sleep(ctx, 10*time.Millisecond), w.Moved(head/52))
+			}
+			return errors.Join(err, w.Moved(LargestPart-head), Sleep(ctx, Seconds((LargestPart-head)/ConnectionRate)+usualWait))
+		})
+		if tries := l.client.Writes.Load(); tries != 1 {
+			l.Errorf("it took %d tries", tries)
+		}
+	})
+}
+
+func TestAHedgeThatNeverGetsItsTurnLeavesItsTokensToTheNextStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 600 * time.Millisecond
+		l := &uplink{T: t, client: NewClient(contract.Limits{LinkRate: linkRate, WriteInterval: interval})}
+		l.client.Uploading.carried = 10 * linkRate // It is in a burst.
+		l.send(8, 1, waiting(usualWait))
+		l.send(1, 1, waiting(interval-ReviewInterval))
+		if took, _ := l.send(1, 1, inOrder(waiting(8*time.Second), waiting(usualWait))); l.client.Writes.Load() != 11 || took > 2*interval {
+			t.Errorf("there were %d tries, and the part that stalled took %s", l.client.Writes.Load(), took)
+		}
+	})
+}

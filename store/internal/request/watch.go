@@ -57,6 +57,7 @@ type Watch struct {
 	mu             sync.Mutex
 	began          time.Time     // when its first bytes moved
 	heard          time.Time     // when the last silence ended; zero until the try starts
+	drained        time.Time     // when one connection to S3 would have carried the bytes so far
 	lag, longest   time.Duration // the lag then, and the longest silence
 	moving         time.Duration // from its start until then
 	bytes, counted int64         // moved by now, and by then
@@ -113,6 +114,7 @@ func (w *Watch) Moved(n int) error {
 	if w.bytes-w.counted >= least {
 		w.lag = max(w.lag+silence-w.kind.progress(w.bytes-w.counted, silence)-w.takeOthersTime(), 0)
 		w.moving += silence
+		w.drained = w.heard.Add(max(w.drained.Sub(w.heard), 0) + Seconds(float64(w.bytes-w.counted)/ConnectionRate))
 		w.heard, w.longest, w.counted = w.heard.Add(silence), max(w.longest, silence), w.bytes
 	}
 	return nil
@@ -169,7 +171,7 @@ func (w *Watch) buffered() time.Duration {
 	if !w.kind.isWrite() {
 		return 0
 	}
-	return max(Seconds(float64(w.counted)/ConnectionRate)-w.moving, 0)
+	return max(w.drained.Sub(w.heard), 0)
 }
 
 // withdraw makes sure that the store never gets the whole of a request with a
