@@ -9,6 +9,25 @@ At 8aa6ff3f the job took 8.2 s. [Refused parts](paced-writes.md#every-large-writ
 Its footer was refused meanwhile, since a file of 68 MB took two requests and a worker made 22 reads for 5 files.
 So a round's first run now has three connections if the link can fill them, and a later one may have 96 MiB.
 
+Each change was then undone by itself. A difference under 0.2 s may be noise.
+
+| | Half have written, s | Nine in ten | Parts refused | The job |
+|---|--:|--:|--:|--:|
+| Before any | 4.09 | 4.93 | 93 | 8.2 |
+| **All** | 3.07, 2.83 | 3.17, 3.05 | 0 | 6.9, 7.1 |
+| A large wave is two parts again | 3.53 | 3.71 | 0 | 6.8 |
+| Seven waves | 3.20 | 3.40 | 0 | 7.7 |
+| One connection for the build's file | 3.06 | 3.27 | 0 | 7.5 |
+| Three lanes, and patient hedges | 3.05 | 3.37 | 0 | 7.0 |
+| No turns | 2.95 | 3.11 | 0 | 6.2, with no stall |
+| The upload is created with its first part | 2.83 | 3.11 | 0 | 8.0 |
+
+The last two showed no gain in their one run. Five sealed parts keep their own interval, and whether a fourth write falls into one of the store's seconds depends on when the job starts.
+We take turns to be why two parts a wave, or seven waves, were not refused either. The early upload is kept by calculation alone.
+
+That last run showed something else. Its stalled part was hedged 1.4 s late. By our reading of the trace, a part that began slowly and then rushed into buffers had looked overdue, and its hedge
+had spent the tokens while it only waited for its turn. Buffered bytes now count from when they were sent, and a hedge that never left costs nothing. Both are shown on a fake clock, and were not timed in the model.
+
 `auto` took Snappy on a fast link, and in two of three runs of the slice with the burst. The first was by design, since the link was not the limit. But the parts are, so saved bytes now count at the link's steady rate.
 For the second we blame a column that some samples take for prose, which made all of the output count as prose. Only such columns do now.
 On `fast` all this gives 6.6 s for 8.2, and no refused part for 334.
@@ -21,7 +40,7 @@ When both ways are full, each gets a rate in proportion to its window. The lab i
 | | Half of the ranks have written, s |
 |---|---|
 | 10 ms | 8.0, 8.2, 8.1 |
-| 25 ms | 7.8, 7.8 |
+| 25 ms, the first for all downloads | 7.8, 7.8 |
 
 The uplink is then full from the end of the build on. `lifetimes:clean`, whose downlink needs 112 s, took 144 for [161 to 165](seals.md#a-slow-link-both-ways), though with other changes between them.
 
@@ -45,14 +64,27 @@ A clean run gains 0.4 s at most. But a dead worker's buckets must then come from
 | Until the last worker that is needed has started | 2.2 | 2.0 | 2.2 | 2.0 | Its cold start. The round opens at 1.5 to 1.9 s |
 | The build | 0.6 | 0.3 | 1.6 | 1.0 | That worker gets its file and its buckets, 81 MB |
 | Until half of the ranks have written | 2.4 | 1.9 | 6.2 | 5.8 | Six writes at 3.5 a second and the last one's way up; or 450 MB on the uplink |
-| The last rank | 0.3 to 1.0 | 0 | 0.4 to 0.7 | 0 | |
+| The last rank | 0.3 to 1.4 | 0 | 0.4 to 0.7 | 0 | |
 | The log, publishing and tidying | 0.85 | 0.3 | 0.85 | 0.3 | Two writes of the log, the files, and `_SUCCESS` |
-| **All** | **6.2 to 7.1** | **4.5** | **11.4** | **9.1** | |
+| **All** | **6.2 to 7.6** | **4.5** | **11.4** | **9.1** | |
+
+## Against 0.1.0
+
+Three turns of d0c8c757 on 32 cores, whose host was slow that hour: 0.1.0's slice took 138 to 208 CPU-seconds, where it had taken 117 to 135.
+
+| | Seconds | 0.1.0 | Ratio of the medians | Goal |
+|---|---|---|--:|--:|
+| The model, with the burst | 6.3, 7.6, 7.4 | 9.1, 8.0, 8.7 | 0.84 | 0.65 |
+| The slice, flat | 10.6, 10.0, 10.3 | 14.4, 11.9, 12.6 | 0.82 | 0.78 |
+| The slice, with the burst | 9.6, 9.7, 9.4 | 11.5, 10.5, 10.1 | 0.92 | 0.62 |
+
+**No goal is met.** 0.1.0's burst had one round in each of these runs. It often needs two, and its earlier medians were 10.0 and 10.5 s, of which our median is 0.7.
+The slice with the burst waits for the machine's cores throughout its round. 200,000 files took 98.6 s in one run: 54.7 for the plan and 38.7 for the round, where the store demands 36.4 for each.
 
 ## What stands in the way
 
 - **A stalled part.** It is sent again 0.3 s after its end, and takes another 1.1 s on its one connection. Most runs of the model have one that matters, and among 1,000 workers every run will.
-  Smaller parts need more writes than there are. Sending it again in four pieces needs gaps between the parts' numbers, which S3 forbids for uploads with checksums.
+  Six parts that shrink evenly would save about 0.2 s of that, by calculation, and more need more writes than there are. Sending it again in four pieces needs gaps between the parts' numbers, which S3 forbids for uploads with checksums.
 - **The end is 16 requests in a row.** Four could go: the last listing and the two looks for a later entry can be made together, `_SUCCESS` need not be read back if the listing has all files, and that listing could stand in for its HEAD.
   That is about 0.14 s, in the code whose order keeps a paused job from harming a later one. Not built.
 - **Copies of work that is already on its way up.** A clean run with the burst deals about 30 files, of which a few count. They take 60 MB of a worker's downlink and 30 of its uplink.
