@@ -89,6 +89,7 @@ type worker struct {
 	rank int
 	// id stays while the rank is vacant. It is zero until a worker has come.
 	id        uint64
+	came      time.Duration
 	successor bool
 	// rested says that its own work has ended, and overtaken that others have done some of it.
 	rested, overtaken bool
@@ -142,7 +143,7 @@ func (d *Dealer) meet(rank int, id uint64) *worker {
 		d.buckets.drop(last, func(*bucketDeal) bool { return true })
 		d.workers[rank] = w
 	}
-	w.id, w.since, w.stale = id, d.now, w.stale || w.successor || d.windsUp || d.stops || d.lost >= hastyLosses
+	w.id, w.came, w.since, w.stale = id, d.now, d.now, w.stale || w.successor || d.windsUp || d.stops || d.lost >= hastyLosses
 	return w
 }
 

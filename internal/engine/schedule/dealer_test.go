@@ -120,6 +120,24 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 	}
 }
 
+func TestColdStartsDoNotMakeARoundWithSlowLinksSeemOverdue(t *testing.T) {
+	w := evenWorld(t, false)
+	w.gauged, w.noSuccessors = true, true
+	work, shares := w.plan()
+	r := w.newRun(work, shares)
+	clear(r.workers)
+	w.script = once(15*time.Second, func(r *run) {
+		for rank := range r.workers {
+			if r.start(rank); rank < 4 {
+				r.slow(rank, 10)
+			}
+		}
+	})
+	if r.finish(); !r.dealer.regroups {
+		t.Errorf("the round has run its course, for %v", r.now)
+	}
+}
+
 func TestSparedRanksComeBackOnceTheOthersAreNoBetter(t *testing.T) {
 	for _, othersSlow := range []bool{false, true} {
 		w := evenWorld(t, false)

@@ -27,9 +27,9 @@ const (
 // links is what the Dealer makes of the workers' rates.
 type links struct {
 	at time.Duration
-	// spared has the ranks without which a round would be much sooner. They have been slow for some time.
-	spared  plan.Ranges
-	slowFor time.Duration
+	// spared has the ranks without which a round would be much sooner. They have been slow for some time, and were at work for some before.
+	spared          plan.Ranges
+	slowFor, before time.Duration
 	// waits says that most others have idle links. Where all share a bottleneck, those who get more of it are busy too.
 	waits bool
 	// recovered counts the ranks that the round does without, although their links are now about as good as any.
@@ -78,7 +78,8 @@ func (d *Dealer) reviewLinks() {
 		}
 	}
 	pacer := slow[len(slow)-1-len(live)/passedOver]
-	if l.with, l.slowFor = ownersPart*best/pacer.rate, pacer.slowFor; isClearlyLess(l.without, l.with) {
+	l.slowFor, l.before = pacer.slowFor, max(d.now-pacer.slowFor-pacer.came, 0)
+	if l.with = ownersPart * best / pacer.rate; isClearlyLess(l.without, l.with) {
 		for _, w := range live[kept:] {
 			l.spared = append(l.spared, plan.Range{From: w.rank, To: w.rank + 1})
 		}
@@ -98,7 +99,7 @@ func (d *Dealer) shouldRegroup() bool {
 	case !l.waits:
 		return false
 	}
-	before := (d.now - l.slowFor).Seconds()
+	before := l.before.Seconds()
 	if d.rows.counted == 0 && before > again+regrouping.Seconds() { // It was overdue anyway, so the sound links are not what sets its pace.
 		return false
 	}
