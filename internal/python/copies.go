@@ -34,7 +34,9 @@ type localInput struct {
 // packedURLs are compressed, since every plan has them and a list may be long.
 type packedURLs []byte
 
-func pack(urls []string) packedURLs { return s2.EncodeBetter(nil, []byte(strings.Join(urls, "\x00"))) }
+func pack(urls []string) packedURLs {
+	return s2.EncodeSnappyBetter(nil, []byte(strings.Join(urls, "\x00")))
+}
 
 func (p packedURLs) unpack() []string {
 	joined, _ := s2.Decode(nil, p) // Without them no file is found, which fails the job.
