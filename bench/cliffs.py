@@ -31,7 +31,7 @@ WORKERS, DUCKDB_SECONDS, LINK_SECONDS = 8, 5, 3
 # A semi join reads only the keys of a wide table, which would take hours to grow that far.
 WRITING_SECONDS = 300
 # The most that each ratio may be: its median, and its worst.
-GOALS = {"cpu": (1, 2), "size": (math.inf, 1.5), "read": (math.inf, math.inf), "auto": (math.inf, 1.25)}
+GOALS = {"cpu": (1, 1.5), "size": (math.inf, 1.5), "read": (math.inf, math.inf), "auto": (math.inf, 1.25)}
 
 # Prints the rows that a statement wrote, and the bytes that it read.
 DUCKDB = """

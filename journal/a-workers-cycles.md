@@ -33,7 +33,8 @@ The floors are estimates from measured rates. A random access that misses the ca
 - **The data path is as fast as the prototype's.** Its first six lines take 313 ns, for 346. No function in them has over 1.6% of the whole.
 - **The gap is what the prototype lacks:** the collector, Go's scheduler under 7,000 wakeups at 35 µs each, the checks of a wave, and twice the memory.
 - **Writing pages is not three times slower in a worker.** The harness's 97 ns are the least of 60 passes on one thread. With the other half of the core busy, a loop that fits the nearest cache takes 0.5 to 0.8 ns a step, and the writer 154 to 190 ns a row.
-  All 16 workers of the slice on 4 cores gave 159. The rest of the slice's 300 we could not profile. Go's profile counts page faults where they happen, and the slice fills all 32 hardware threads at once.
+  All 16 workers of the slice on 4 cores gave 159. The slice's 300 were not profiled again. But Go's profile counts page faults where they happen, and with all 32 cores busy everything is slower:
+  on `few-match`, both Lockstep and DuckDB took about 1.5 times as long for each row there as on the 4 cores.
 - **Fresh memory** costs 2.5 ms a megabyte when the host has taken it back, and a tenth of that otherwise. Nothing is touched twice: a worker had 285 huge pages for its peak of 600 MB.
 
 ## What each change gains

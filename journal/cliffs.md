@@ -73,3 +73,19 @@ After [packed rows](packed-rows.md#other-shapes) the worst table took 3.5 times 
 Windows of 128 KiB a column saved 45 MB, but cost 3% more CPU in opening files and starting goroutines.
 
 The same six joins from `lockstep sql` and from Python took the same plans and wrote the same bytes, within 6%. Python adds about 0.4 CPU-seconds.
+
+**The result,** at ff21afa3 on 32 cores with `--at-once 6`: the known tables, and seeds 1 to 29 but for 24 and 26. Seeds 15 and 27 were still being written when the time was up; an earlier run gave 0.76 and 1.15 for them.
+The median of the 32 is **1.06**, and no output is over 1.34 times DuckDB's size. Five miss the goal of 1.5:
+
+| Table | Ratio | What stands in the way |
+|---|--:|---|
+| 6 | 1.83 | 267 columns in fewer row groups than workers, so 3.4 times DuckDB's bytes are read and expanded. Whole row groups would leave workers idle |
+| `long-keys` | 1.68 | Keys of 190 bytes are held in two tables and cross TLS. At half the size on 4 cores it took 1.2 |
+| `few-match` | 1.66 | A quarter of what is left is reading, with the keys decoded twice. A third is moving and saving build rows, of which 99% never match |
+| 22 | 1.55 | The build table is as large as the other, and has prose. Not profiled |
+| 1 | 1.54 | The same with few matches. It has a sampling round, and reads 2.4 times the bytes |
+
+Starting the lab and 8 workers takes 0.9 to 1.1 CPU-seconds, which is 0.2 of each ratio. A fifth of that is in initialising packages.
+
+`nightly` with 24M x 3.6M rows on 8 workers and 4 cores took 12.5 CPU-seconds with warm memory and 15.6 to 17.9 with cold, where DuckDB with its defaults took 22.4. As a full join it took 16.8 for 27.3, in one run.
+With 50M rows on 32 workers it took 80, 57 and 52, where tuned DuckDB took 62, 70 and 55. So the goal of 0.6 holds only for few workers with large shares: each of 32 has half the rows, and as much to start, and more of its keys are distinct.
