@@ -252,9 +252,10 @@ func TestAKeyDoesNotDependOnHowItsColumnsAreHeld(t *testing.T) {
 }
 
 func TestAKeyOfOneStringIsTheSameFromAnyColumn(t *testing.T) {
-	texts, indexes := []string{"a\x00\x00\x00", "abcd", "", "a", "fifteen bytes..", "sixteen bytes...", strings.Repeat("long", 70)}, []int32{1, 0, 1, 2, 3, 4, 5, 6, 2}
+	texts, indexes := []string{"sixteen bytes..\x00", "sixteen bytes...", "", "a", "sixteen bytes..", "a\x00", strings.Repeat("long", 70)}, []int32{1, 0, 1, 2, 3, 4, 5, 6, 2}
 	read := func(width int, indexes []int32, flat bool) *Keys {
-		s := columnar.Flat(columnar.Spec{Name: "a", Kind: columnar.Binary, Width: width})
+		s := columnar.Flat(columnar.Spec{Name: "a", Kind: columnar.Binary})
+		s.Leaves[0].Width = width
 		entries, b, keys := columnar.NewBatch(s), columnar.NewBatch(s), new(Keys)
 		for _, text := range texts[:slices.Max(indexes)+1] {
 			entries.Columns[0].AppendBytes([]byte(text))
@@ -266,7 +267,7 @@ func TestAKeyOfOneStringIsTheSameFromAnyColumn(t *testing.T) {
 		return keys
 	}
 	want := read(0, indexes, true)
-	for way, got := range []*Keys{want, read(0, indexes, false), read(4, indexes[:3], true), read(4, indexes[:3], false)} {
+	for way, got := range []*Keys{want, read(0, indexes, false), read(16, indexes[:3], true), read(16, indexes[:3], false)} {
 		for i := range got.Hashes {
 			for j := range indexes {
 				if equal(got, i, want, j) != (indexes[i] == indexes[j]) {
