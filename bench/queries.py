@@ -28,6 +28,7 @@ import duckdb
 from bench import HERE, ROOT, Bench, Failure, remove
 
 NIGHT = ROOT / "examples" / "night"
+TPCH = ROOT / "test" / "queries" / "testdata" / "tpch"
 CATALOGUES = ("frequencies", "names", "effects", "clinical")
 AWS = ("--cloud", "aws", "--link-rate", "625mbit")
 
@@ -49,15 +50,15 @@ def with_bins(text: str) -> Query:
     return Query("night", text, re.sub(r"JOIN (\w+) e ON", bins, text))
 
 
-def all_queries() -> dict[str, Query]:
+def all_queries(tpch: pathlib.Path = TPCH) -> dict[str, Query]:
     queries = {path.stem: Query("night", path.read_text()) for path in sorted(NIGHT.glob("*.sql"))}
     exons = queries["exons"].text
     spanned = "WITH spanned AS (SELECT * FROM exons UNION ALL SELECT chrom, 0, max(stop), 'all', -1 FROM exons GROUP BY chrom)\n"
     queries["exons"] = with_bins(exons)
     queries["exons-sorted"] = with_bins(exons.replace("FROM calls", "FROM sorted_calls"))
     queries["exons-spanned"] = with_bins(spanned + exons.replace("JOIN exons", "JOIN spanned"))
-    for path in sorted((ROOT / "test" / "queries" / "testdata" / "tpch").glob("*.sql")):
-        queries[f"tpch-{path.stem}"] = Query("tpch", path.read_text())
+    for path in sorted(tpch.glob("*.sql")):
+        queries[f"tpch-{path.stem}"] = Query("tpch", path.read_text().strip().rstrip(";"))
     return queries
 
 
@@ -70,10 +71,7 @@ def check(ours: pathlib.Path, theirs: pathlib.Path, ordered: bool) -> None:
     types = [[str(t).replace("DECIMAL(38,0)", "DOUBLE") for t in side.types] for side in (a, b)]
     if a.columns != b.columns or types[0] != types[1]:
         raise Failure(f"the columns are {a.columns} {types[0]}, not {b.columns} {types[1]}")
-    a, b = (
-        side.select(", ".join(f'"{name}"::{t} AS "{name}"' for name, t in zip(a.columns, types[0], strict=True)))
-        for side in (a, b)
-    )
+    a, b = (side.select(", ".join(f"#{i}::{t} AS c{i}" for i, t in enumerate(types[0], 1))) for side in (a, b))
     row = "row_number() OVER (), " * ordered + "*COLUMNS(*)"
     sums = [side.select(f"hash({row}) AS h").aggregate("count(*), sum(hash(h))").fetchall()[0] for side in (a, b)]
     if sums[0] == sums[1]:
@@ -194,6 +192,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("names", nargs="*", default=["*"], metavar="PATTERN", help="only these of " + ", ".join(all_queries()))
     parser.add_argument("--calls", type=int, default=19_000_000)
     parser.add_argument("--scale", default="10", help="TPC-H's")
+    parser.add_argument("--tpch", type=pathlib.Path, default=TPCH, metavar="DIR", help="its queries, a file each. We have 13")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--workers", type=int, default=8, help="and DuckDB's threads")
     parser.add_argument("--repeats", type=int, default=3)
@@ -208,7 +207,8 @@ def parse() -> argparse.Namespace:
 
 
 def main() -> int:
-    options, queries = parse(), all_queries()
+    options = parse()
+    queries = all_queries(options.tpch)
     rivals = dict.fromkeys(queries, Contest.through_store if options.aws else Contest.duckdb)
     if options.aws:
         queries |= {
