@@ -37,6 +37,7 @@ func TestAFilterGivesTheSameRowsInWhateverOrderItTests(t *testing.T) {
 			a <> b AND k <> 0 AND s::INT = 3 AND b = 1
 			c = 'red' AND a < 5 OR c LIKE 'a%' AND (b = a OR k < i - 299990) OR a IS NULL
 			a = 3 AND c = 'red' AND b < 9 OR c = 'red' AND a = 3 AND k > 2
+			a > b
 			k = 0 OR s::INT > 3 OR NOT (a > b OR c = 'green')`) {
 			j.answersEach(t, locksteptest.Options{Ranks: 1}, "SELECT c, count(*), sum(i), sum(a) FROM t WHERE "+strings.TrimSpace(condition)+" GROUP BY c")
 		}

@@ -67,6 +67,7 @@ func TestAPartitionMayBeLargerThanAWorker(t *testing.T) {
 			"lag(x) OVER (PARTITION BY id // 3 ORDER BY id)",
 			"sum(x) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE GROUP), count(x) OVER (w GROUPS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE TIES), " +
 				"nth_value(o, 2) OVER (w GROUPS BETWEEN CURRENT ROW AND 2 FOLLOWING EXCLUDE GROUP), sum(x) OVER (w RANGE 2 PRECEDING EXCLUDE CURRENT ROW)",
+			"cume_dist() OVER w", // No frame has the segments cut where their peers end.
 		} {
 			q := queries.Query{Text: "SELECT id, " + calls + " FROM t WINDOW w AS (PARTITION BY p ORDER BY o), u AS (PARTITION BY p ORDER BY o DESC, id), byId AS (ORDER BY id)"}
 			options := locksteptest.Options{Ranks: []int{1, 3, 5}[i%3], Memory: scarceMemory}
