@@ -141,3 +141,40 @@ func TestAnExistsByOneComparisonNeedsOnlyTheExtremes(t *testing.T) {
 		}
 	})
 }
+
+// The outer rows repeat, and have NULLs and both zeros.
+func TestASubqueryMayCompareWithTheOuterQueryInAnyWay(t *testing.T) {
+	withTables(t, map[string]string{
+		"calls": "SELECT i, nullif(i % 4, 3) AS chrom, nullif(i * 37 % 200, 74)::INT AS pos, 's' || i % 5 AS s FROM range(300) _(i)",
+		"genes": "SELECT i AS gene, nullif(i // 2 % 5, 2) AS chrom, nullif(i // 2 * 11, 33)::INT AS start, [0.0, -0.0::DOUBLE][1 + i % 2] AS zero FROM range(40) _(i)",
+	}, func(j judge) {
+		const within = "FROM calls c WHERE c.chrom = g.chrom AND pos BETWEEN start AND start + 30"
+		j.agreesOnEach(t, strings.ReplaceAll(`SELECT *, (SELECT count(*) @) AS n, (SELECT max(s) @ AND gene > 3) AS m FROM genes g
+			SELECT gene, (SELECT count(*) FROM calls WHERE pos < start OR start IS NULL) AS n FROM genes WHERE gene % 3 > 0
+			SELECT gene FROM genes g WHERE gene < (SELECT count(DISTINCT s) * 5 @) AND gene NOT IN (SELECT max(i) % 9 @ GROUP BY s)
+			SELECT gene, (SELECT i FROM calls c WHERE c.chrom = g.chrom AND pos >= start ORDER BY pos, i LIMIT 1) AS next FROM genes g
+			SELECT gene, EXISTS (SELECT 1 @) AS has, gene IN (SELECT nullif(i % 40, 1) @) AS among, (SELECT DISTINCT c.chrom @) AS one FROM genes g
+			SELECT gene, (SELECT sum(i) @ HAVING count(*) > 9) AS n FROM genes g WHERE gene = 1 OR NOT EXISTS (SELECT 1 @ AND s = 's1' AND i < 99)
+			SELECT chrom, sum((SELECT count(*) @)) AS n FROM genes g GROUP BY chrom
+			SELECT chrom, (SELECT count(*) @) AS n FROM (SELECT chrom, min(start) AS start FROM genes GROUP BY chrom) g
+			WITH w AS (SELECT gene, (SELECT count(*) @) AS n FROM (FROM genes ORDER BY gene LIMIT 9) g) SELECT a.gene, b.n FROM w a JOIN w b ON a.n = b.gene + 9
+			SELECT gene, (SELECT count(*) @ AND i > (SELECT min(gene) * 9 FROM genes o WHERE o.start > c.pos)) AS n FROM genes g`, "@", within))
+		j.answers(t, "SELECT sum((SELECT count(*) FROM calls WHERE (pos + 1) / zero > 0)) FROM genes", "SELECT 20 * count(pos) FROM calls")
+		// The domain reads fewer columns of the window's rows, by which its ties would go another way.
+		j.answers(t, `SELECT count(*), sum(gene) FROM (SELECT -gene AS gene, start, row_number() OVER () AS n FROM genes)
+			WHERE (SELECT count(*) FROM calls WHERE i < n + coalesce(start, 0) * 0) = n`, "SELECT 40, -780")
+	})
+}
+
+func TestCornersOfUnequalCorrelations(t *testing.T) {
+	agreesOnEach(t, `SELECT k, (SELECT count(*) FROM t WHERE t.a < u.K) AS n FROM u
+		SELECT a, (SELECT count(*) FROM u WHERE u.a < t.a) AS n FROM t WHERE n > 2 AND a NOT IN (SELECT k FROM v)
+		SELECT (SELECT count(*) FROM u WHERE u.a < t.a) AS n, count(*) FROM t GROUP BY ALL
+		SELECT a, sum((SELECT max(u.a) FROM u WHERE u.a < t.st.Y.year AND t.s <> 'x' || u.K)) OVER (PARTITION BY k) AS n FROM t
+		SELECT a, e, (SELECT min(x.d) FROM t x WHERE x.d > t.d + e::INT) AS next FROM t LEFT JOIN v USING (k)
+		SELECT y.x, (SELECT count(*) FROM u WHERE u.a > y.x) AS n FROM t, unnest(l) AS _(y)
+		SELECT a, (SELECT a FROM u WHERE u.a > t.a AND u.a < t.a + 3) AS one, (SELECT avg(a) FROM u WHERE u.a <> t.B) AS mean FROM t
+		SELECT k FROM (SELECT k FROM t UNION SELECT k FROM v) w WHERE EXISTS (SELECT 1 FROM u WHERE u.a > w.k GROUP BY a % 2 HAVING count(*) > 2)
+		SELECT a FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.K = t.k AND (SELECT count(*) FROM v WHERE v.k < u.a) > 1)
+		SELECT a, (SELECT count(*) FROM u WHERE u.a < t.a) AS n FROM t WHERE false`)
+}

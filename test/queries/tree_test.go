@@ -249,7 +249,10 @@ func valueOf(e *expr.Expr) string {
 	case expr.OpCast:
 		return cast(args[0])
 	case expr.OpWhole:
-		return valueOf(e.Args[0].Args[0])
+		if values := e.Args[0].Args; len(values) == 1 && values[0].Type.Kind == expr.List { // It will be unfolded.
+			return valueOf(values[0])
+		}
+		return "CAST(row(" + commas(valuesOf(e.Args[0].Args)) + ") AS VARCHAR)"
 	case expr.OpUnfolded:
 		return args[0]
 	case expr.OpTryCast:

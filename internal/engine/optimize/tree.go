@@ -3,6 +3,7 @@ package optimize
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
 	"strings"
@@ -124,7 +125,14 @@ func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
 		in := o.adopt(b.Input, ordered)
 		return o.extend(in, o.translateAll(b.Values), b.Out)
 	case *sql.Join:
-		n := over(joining, o.adopt(b.Left, false), o.adopt(b.Right, false))
+		first, bound := o.adopt(b.Left, false), map[int]*expr.Expr{}
+		if b.RepeatsLeft {
+			for _, c := range b.Left.Columns() {
+				bound[c.Index] = o.bound[c.Index]
+			}
+		}
+		n := over(joining, first, o.adopt(b.Right, false))
+		maps.Copy(o.bound, bound)
 		n.kind, n.conditions = b.Kind, o.translate(b.Condition).AsDates().Conjuncts()
 		n.keys = [2][]*expr.Expr{o.translateAll(b.LeftKeys), o.translateAll(b.RightKeys)}
 		if n.kind == sql.Right {

@@ -12,19 +12,37 @@ type stage struct {
 	env    environment
 	joins  []*Join // without their left inputs
 	values map[*subquery]*expr.Expr
+	// unequal has the subqueries of those joins that have a domain.
+	unequal []*subquery
 }
 
 // onto makes the joins that are waiting.
 func (s *stage) onto(rows Node) Node {
+	for _, u := range s.unequal {
+		if !isRepeatable(rows) {
+			rows = &Shared{rows, u.at}
+		}
+		u.domain.Input = rows
+	}
 	for _, j := range s.joins {
 		j.Left, rows = rows, j
 	}
-	s.joins = nil
+	s.joins, s.unequal = nil, nil
 	return rows
+}
+
+// awaitDomain takes a join with a subquery's rows, which the next onto or its result is the left input of.
+func (s *stage) awaitDomain(u *subquery, j *Join) {
+	if j.RepeatsLeft = u.domain != nil; j.RepeatsLeft {
+		s.unequal = append(s.unequal, u)
+	}
 }
 
 // ontoEither is onto for the subqueries of an ON. Each is joined to the side that it reads.
 func (s *stage) ontoEither(at int, left, right Node) (_, _ Node) {
+	if s.unequal != nil {
+		refuseUnequal(s.unequal[0].at, "in ON")
+	}
 	sides := [2]Node{left, right}
 	for _, j := range s.joins {
 		read := &expr.Expr{Args: append(j.Condition.Conjuncts(), j.LeftKeys...)}
@@ -49,6 +67,9 @@ type use struct {
 // subqueryValue returns that of a resolved subqueryTerm, given its arguments. They read the columns of g, unless that is nil.
 func (b *binder) subqueryValue(t *term, args []*expr.Expr, g *grouping) *expr.Expr {
 	u := use{b, t.subquery, t.subquery.host}
+	if b.equate(u.subquery); g != nil && u.domain != nil {
+		refuseUnequal(u.at, "after GROUP BY")
+	}
 	if b.peeking {
 		u.stage = &stage{}
 	} else if g != nil {
@@ -91,12 +112,12 @@ func (u use) join(rows Node, keys []*expr.Expr, further ...*expr.Expr) {
 	if keys == nil && u.onOuter == nil {
 		j.Kind = Inner // Without groups, there is exactly one row.
 	}
+	u.stage.awaitDomain(u.subquery, j)
 	u.stage.joins = append(u.stage.joins, j)
 }
 
 // summarize gives each outer row some aggregates of its rows. Even a count may be NULL if it has none.
 func (u use) summarize(rows Node, calls ...expr.Aggregate) (results []*expr.Expr) {
-	u.requireEqualities()
 	g := &grouping{}
 	keys := u.addGroups(g, u.keys)
 	for _, written := range calls {

@@ -20,6 +20,8 @@ type subquery struct {
 	onOuter, onBoth []*expr.Expr
 	borrowed        []*term // the columns of the outer query that those read
 
+	domain *Aggregate // see equate
+
 	// standIns, if it reads only lists, are the columns that it has in place of the borrowed values.
 	standIns []*expr.Expr
 
@@ -134,7 +136,7 @@ func (k *block) decorrelate(s *subquery, t *term) {
 		k.groupByKeys(s)
 	}
 	if k.selection.distinct && t.text == scalarSubquery && s.total == nil && !s.first {
-		s.requireEqualities()
+		k.equate(s)
 		g := &grouping{}
 		s.keys, s.selects = k.addGroups(g, s.keys), slices.Concat([]*expr.Expr{k.groupBy(s.at, g, s.selects[0])}, s.selects[1:])
 		s.rows = g.over(s.rows)
@@ -143,7 +145,7 @@ func (k *block) decorrelate(s *subquery, t *term) {
 
 func (k *block) groupByKeys(s *subquery) {
 	g, isTotal := k.grouping, k.grouping.groups == nil
-	if s.requireEqualities(); g.sets != nil {
+	if k.equate(s); g.sets != nil {
 		refuse(s.at, "a subquery that uses the query around it cannot have ROLLUP, CUBE or GROUPING SETS: group in a WITH table, and select from that")
 	}
 	s.keys = k.addGroups(g, s.keys)
@@ -162,13 +164,6 @@ func (b *binder) addGroups(g *grouping, values []*expr.Expr) (columns []*expr.Ex
 		columns = append(columns, b.addGroup(g, value))
 	}
 	return columns
-}
-
-func (s *subquery) requireEqualities() {
-	if s.onBoth != nil {
-		refuse(s.at, "this subquery can be compared with the query around it only in equalities. "+
-			"Other comparisons are supported in an EXISTS or an IN that has no aggregates and is one of the conditions that AND joins in WHERE")
-	}
 }
 
 // membership returns the comparison that IN or ANY stands for.
@@ -228,6 +223,7 @@ func (k *block) semiJoin(t *term) bool {
 			}
 		}
 	}
+	k.stage.awaitDomain(s, join)
 	join.Left, join.Condition = k.stage.onto(k.input), expr.And(conditions...)
 	k.input = filtered(join, filters)
 	return true

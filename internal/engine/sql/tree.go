@@ -14,7 +14,7 @@ type Query struct {
 }
 
 // A Node is a *Scan, *Values, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit, *UnionAll, *Unnest, *Window or *Shared.
-// Each use of a WITH table has its own copy. Only the rows of a subquery may be in a tree twice, and no node has their columns twice.
+// Each use of a WITH table has its own copy. Only the rows of a subquery, or of the query around one, may be in a tree twice, and no node has their columns twice.
 type Node interface {
 	// Columns returns those of its rows, each as an expr.Column. A column's number is its own in the whole query,
 	// so expressions still hold when nodes are moved. A node's expressions read only its inputs' columns.
@@ -67,6 +67,8 @@ type Join struct {
 	Left, Right         Node
 	LeftKeys, RightKeys []*expr.Expr // maybe none. The two of a pair have one type
 	Condition           *expr.Expr   // or nil
+	// RepeatsLeft says that Right has a node of Left in it, though none of its columns.
+	RepeatsLeft bool
 }
 
 // Aggregate gives a row for each group. With no Groups it gives exactly one, even for no rows.
