@@ -28,3 +28,6 @@ a filter passes if it reads only the keys. Before, sorts and groups were told ap
 
 **The test** (`TestEveryEntryIsAsInDuckDBOnEdgeValues`) tries each entry on every pair of edge values of each type, and fails for an entry that has no calls. It compares values, types, errors and the column's name with DuckDB's.
 It also tests what the optimizer is told: that an entry which cannot fail does not, which NULLs make it NULL, and that an aggregate gives the same bits for its rows in another order.
+
+**What is still missing.** Of the 23 statements of Verily's variant QC, translated by sqlglot, DuckDB refuses 12 on our table, as we do. We accept the other 11, since `typeof` and `octet_length` were added. Six of those were run, and gave DuckDB's rows in 0.05 to 0.2 of its CPU time.
+Of 140 other calls that people may type, these are the likeliest to be missed: `list_zip`, `list_select`, `mode`, `mad`, `product`, `bit_or`, the other `regr_` aggregates, `arg_max` with a count, JSON paths, `time_bucket`, and `PIVOT`, `COLUMNS`, `ASOF` and `SAMPLE`.

@@ -40,6 +40,7 @@ Both fail if a pair runs that is called impossible.
 | A telling there | It restores match flags, which only a join by buckets has |
 | Early grouping with a full, semi or anti join, or a sort | The optimizer groups early only below an inner, left or right join. A sort is a step of its own |
 | Sifting with a full join | It drops the probe rows without a partner, which that must give |
+| Segments without a window, or a window with a join's paths | A window is a step of its own, and the rows of a join or an `unnest` are spooled before it |
 | A telling with an inner join that is sifted or grouped early | Both are only in SQL, where an inner join keeps no flags. A join that does is the only one in its step that asks other ranks, and never in a step that groups |
 
 A full join can be broadcast after all, if it has a condition, since it then becomes two joins. A broadcast alone has nothing to copy, tell or make again, so most of those jobs have a second join in the same step.

@@ -23,9 +23,12 @@ Some details decide whether the answer is right, or comes in time.
 - The empty grouping set has a row even if the input has none. So it gets one row of NULLs, which every aggregate's filter leaves out. A second grouping would have read the input again.
 - The order of joins takes one without a key last, unless a side is sure to have at most one row. An estimate of one row is not enough, since every estimate is at least 1, and a wrong one would make a product of two tables.
 
+**A correlation that is no equality**, such as the calls within each gene, joins the subquery with the distinct values that it borrows (`sql/domain.go`). Their bytes are then its one key, in which NULL equals NULL and 0 is not -0, and all the above applies.
+That reads the outer query twice. If it groups, limits or has a window, two copies might differ, and a row would miss its value without an error. So it is then spooled once.
+After `GROUP BY` and in `ON` it is refused, since the rows that it would be joined to are not known where it is bound. With the generator changed to give every subquery such a comparison, 10 seeds of drawn queries agreed with DuckDB.
+
 **Not chosen.** None of these was built or timed.
 - A mark join, which DuckDB has for `IN` and `EXISTS`. It would read the subquery once. But every way of dividing a join would have to carry the mark and the NULLs.
-- Joining the subquery with the distinct values of the outer columns, which allows any correlation. It computes the outer query twice, and needs keys in which NULL equals NULL. Correlations other than equalities stay limited to semi and anti joins.
 - `INTERSECT ALL` and `EXCEPT ALL`. They must repeat a row by a count, which no operator does. They are refused.
 
 **The test.** The drawn queries have all of these forms, and `test/queries/subqueries_test.go` has the corners. All 22 of TPC-H gave DuckDB's answers at scale 3, with the texts of DuckDB's `tpch` extension, which are not in this repository.

@@ -42,7 +42,7 @@ With `EXCLUDE`, a frame is two or three such ranges, whose sums are added. The e
 
 ## What it costs
 
-All 99 queries of TPC-DS at scale 1 give DuckDB 2.0's names, types and rows. They do so too on 3 workers of 96 MiB, of which one or two are killed in each query.
+All 99 queries of TPC-DS at scale 1 give DuckDB 2.0's names, types and rows. They and TPC-H's 22 do so too on 3 workers of 96 MiB, of which one or two are killed in each query.
 
 These are ratios to DuckDB's CPU on 10 million rows, with one worker on 3 cores of a busy machine. Each is one run, and ours include 0.4 s to start the lab.
 
@@ -55,5 +55,7 @@ These are ratios to DuckDB's CPU on 10 million rows, with one worker on 3 cores 
 | A moving median | 2.3 |
 | `row_number` or `rank` over the whole table | 3.3 to 3.6 |
 | `count(DISTINCT)` | 4.5 |
+
+Twenty bugs were planted in the operator and its plans, and the tests found 19. The other left out the cut after a segment's first peers, which frames make anyway, so `cume_dist` now has a test by itself.
 
 The aggregate `first` was slower than `min` for finding that best value. About a quarter of a window's time goes to copying buffers that grow, which are not yet used again.
