@@ -32,3 +32,16 @@ state at package level but a pool of buffers. A search for repeated lines found 
 
 *Batch* and *frame* each mean one thing in `columnar` and another in the exchange. Both are the usual words of their fields, so the walkthrough
 begins by telling them apart. Two packages are called `route`, one for frames and one for rows. No file imports both.
+
+## Three additions, from the architecture alone
+
+At 9904c374 a model that had not seen the code read only [architecture.md](../docs/architecture.md), wrote down where it would add three things, and then checked against the code. It built none of them.
+
+| To add | Its answer | The code |
+|---|---|---|
+| A SQL function | One entry in `expr`, and values in `entries_test.go` | **Right.** `function.go` lists what else an entry must say |
+| A format of text | One file with a `grammar`, named in two maps | **Right,** but for the list of formats in the command's help |
+| A binary format | A package, and a sibling of `text.go` in three others | **Too little.** `engine/plan` has a fourth, and eight other files test `Text` for nil. Formats have no interface |
+| A store | A package with `contract.Store`, a case in `Open`, and a search for `s3://` | **The right places, but not all.** Eight files ask `store.IsDirectory` and take anything else for a bucket. `contract.Absolute` knows the schemes, and `bucket.go` has faster reads for S3 alone |
+
+The page now says so. It had also left out a program's `Deal`. A third format or a third kind of store should begin by replacing those tests with an interface.
