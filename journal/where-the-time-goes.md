@@ -78,12 +78,14 @@ A worker had an upload under way for 70% of the time, waited for peers for 11% a
 
 Nobody is slow or late. The plan sends 21 GB from each worker for 16, and stops 53 times.
 
-At 19352c57, spill rounds have 2 GiB, a part is one round, and parts are cut by rank. That took 524 s, but on machines of half the speed, so only the counts compare.
+At 19352c57, spill rounds have 2 GiB, a part is one round, and parts are cut by rank. That took 524 s and was verified, but on machines of half the speed, so only the counts compare.
 
 | | Rounds | Spilled, GB | Written | Read | Exchanged | Reads | Peak memory, GB |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | 188b17d9 | 53 | 88 | 181 | 183 | 30 | 163,000 | 1.6 |
 | 19352c57 | 17 | 76 | 163 | 215 | 20 | 817,000 | 2.5 |
+
+For those reads, cutting by rank was taken out again in 6ca460c8. What remains has not been timed on machines. The check took 700 s on 16 workers.
 
 ## After the first changes
 
@@ -104,9 +106,58 @@ The answer was no, twice. These were 64 machines of 8 cores that carried 9.5 GB/
 **With shortcuts, no row of the larger table was done after 116 s,** when we stopped it. From 28 s on, the rendezvous had 17,000 messages a second, pairs turned to the store, and the cores were 80% idle.
 The machines' virtual network cards dropped 1 to 5% of all packets that they were ever given, so they may have begun it. But it did not recover.
 
+## The second table
+
+**The question, written with the one above:** what does the job take after these changes, and against 0.1.0? It ran at a70430f5 on 65 machines of 8 cores. They were the worst that we have had.
+Their hosts took 18% of their cores' time, and 62% of one machine's. In one look of 2 s, 16 of them were dropping packets, and that one dropped three in four.
+
+**It took 426 s. The limit is 108 s, so 3.9 times that.** Plain TCP carried 6.9 GB/s. A worker read 826 MB for 316, wrote 387 for 324, and sent 335 for 125. The workers' CPU needs 74 s of the 504 cores.
+
+| Phase, by the job's clock, s | Half | 90% | Last |
+|---|--:|--:|--:|
+| Has a worker | 0.4 | 0.6 | 0.6 |
+| Has its routes | 4.6 | 5.9 | 17.9 |
+| Has built its buckets | 46.7 | 48.2 | 52.7 |
+| Has written its last output of round 1, which did a fourteenth of the rows | 60.3 | 67.3 | 88.7 |
+| Has stopped in round 2 | 158.6 | 158.7 | 160.0 |
+| In round 3 | 231.0 | 231.1 | 238.5 |
+| In round 4 | 303.7 | 303.7 | 309.2 |
+| In round 5 | 372.9 | 372.9 | 373.2 |
+| In round 6 | 399.9 | 399.9 | 400.0 |
+| The files are published | | | 417.0 |
+| The job's state is removed | | | 426.0 |
+
+| Single requests, s | Count | Typical | Slowest 1% | Slowest |
+|---|--:|--:|--:|--:|
+| A part of the output | 23,436 | 1.0 | 29 | 56 |
+| A read | 225,864 | 0.21 | 29 | 70 |
+| Any other request to the store | 13,670 | 0.04 | 2.0 | 23 |
+| A call to another worker | 40,474,382 | 0.41 | 45 | 56 |
+
+| | |
+|---|---|
+| A worker, up to the 90% of round 1 | Uploading 16%, waiting for peers 71%, downloading 5%, only computing or without orders 2%, no step 6%. It kept 0.11 of a core busy |
+| The median worker, over the whole job | Uploading 18%, waiting for peers 41%, downloading 21%, only computing or without orders 15%, no step 6% |
+| A machine's cores, up to that 90% | Lockstep 24%, the store 6%, the virtual network and the kernel 12%, stolen 18%, waiting for the disk 0%, idle 41% |
+| Its network and its disk | 88 MB/s where plain TCP had 109, and busy 1% of the time |
+
+**Why the last were last: a slower machine.** All ten that were last to encode their rows were on the starved one, and eight of the last ten to build were on it or on one other. Typical requests were quick, and one in a hundred took 30 to 45 s.
+A wave needs an answer from every rank and a build needs a piece from every rank, so each of them meets that hundredth. Every worker's files had chunks on that machine too, of which the store keeps one copy, so a second try of a read fared no better.
+
+**What the changes gained, by counts.** Second tries resent 16 MB a worker, where they had resent 89. Requests to second servers rose from 0.9 to 2.0 million, in a job that was 2.6 times as long.
+
+## What stands in the way
+
+| | The measurement |
+|---|---|
+| **Rounds of a minute, when a job needs several.** Each ends with a wait for the last parts and drops what was read ahead, and the next begins with nothing under way | Reads were 426, 622 and 826 MB for 316 in jobs of 2, 2 and 6 rounds. From 66 to 90 s of the last job, the network stood still. Saving the seals in the log without stopping anybody would bound a submitter's loss as well, but a round would no longer be the unit that is saved |
+| **A machine that loses packets, but is not dead.** Its 16 workers stay owners and corners, and we do not know that they share a machine | The build took 15, 21 and 47 s in the three jobs |
+| **Two hops.** Shortcuts would save a sixth of the bytes | They collapsed in their one run. [They have since been changed](one-hop.md), and not run again |
+| **These machines.** They pass about 12,000 packets a second each, differ by a factor of two from hour to hour, and are the store too | No run here says what functions and S3 would do. [The model](the-model.md) is nearer to that |
+| **200,000 files** take a read for each footer before they take one for their rows | [88 s, where the store's limit demands 36](many-files.md). We did not run that again |
+
 ## A takeover among 4,000
 
 [The benchmarks](../docs/benchmarks.md#4000-workers) have the runs. The one with 40 deaths and a killed coordinator had not ended after 125 s. Nobody reached the new coordinator in its first 3 s, so it launched 3,985 more workers.
 Only 476 of the old ones were adopted before they gave up, after 30 s, and the rendezvous, on the same machine, then had 1.3 million messages. Among 2,000 the same faults cost 4.5 s.
-We think that machine's network was swamped: each worker dials the coordinator and both relays five times a second, and never more slowly. Two things should help, and neither was tried.
-Workers could space their dials by the number of ranks, and the coordinator could put off its launches while workers keep coming back.
+We think that machine's network was swamped: each worker dials the coordinator and both relays five times a second, and never more slowly. Since 367f6ef4, workers space their dials by the number of ranks, and the coordinator waits longer for them. That has not run at this size.
