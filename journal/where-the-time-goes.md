@@ -108,7 +108,7 @@ The machines' virtual network cards dropped 1 to 5% of all packets that they wer
 
 ## The second table
 
-**The question, written with the one above:** what does the job take after these changes, and against 0.1.0? It ran at a70430f5 on 65 machines of 8 cores. They were the worst that we have had.
+**The question, written with the one above:** what does the job take after these changes, and against 0.1.0? It ran once at a70430f5 on 65 machines of 8 cores, and was verified. They were the worst that we have had.
 Their hosts took 18% of their cores' time, and 62% of one machine's. In one look of 2 s, 16 of them were dropping packets, and that one dropped three in four.
 
 **It took 426 s. The limit is 108 s, so 3.9 times that.** Plain TCP carried 6.9 GB/s. A worker read 826 MB for 316, wrote 387 for 324, and sent 335 for 125. The workers' CPU needs 74 s of the 504 cores.
@@ -152,7 +152,7 @@ A wave needs an answer from every rank and a build needs a piece from every rank
 |---|---|
 | **Rounds of a minute, when a job needs several.** Each ends with a wait for the last parts and drops what was read ahead, and the next begins with nothing under way | Reads were 426, 622 and 826 MB for 316 in jobs of 2, 2 and 6 rounds. From 66 to 90 s of the last job, the network stood still. Saving the seals in the log without stopping anybody would bound a submitter's loss as well, but a round would no longer be the unit that is saved |
 | **A machine that loses packets, but is not dead.** Its 16 workers stay owners and corners, and we do not know that they share a machine | The build took 15, 21 and 47 s in the three jobs |
-| **Two hops.** Shortcuts would save a sixth of the bytes | They collapsed in their one run. [They have since been changed](one-hop.md), and not run again |
+| **Two hops.** Shortcuts would save an eighth of the bytes | They collapsed in their one run. [They have since been changed](one-hop.md), and not run again |
 | **These machines.** They pass about 12,000 packets a second each, differ by a factor of two from hour to hour, and are the store too | No run here says what functions and S3 would do. [The model](the-model.md) is nearer to that |
 | **200,000 files** take a read for each footer before they take one for their rows | [88 s, where the store's limit demands 36](many-files.md). We did not run that again |
 
