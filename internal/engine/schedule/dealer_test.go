@@ -122,9 +122,8 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 
 func TestColdStartsDoNotMakeARoundWithSlowLinksSeemOverdue(t *testing.T) {
 	w := evenWorld(t, false)
-	w.gauged, w.noSuccessors = true, true
-	work, shares := w.plan()
-	r := w.newRun(work, shares)
+	w.gauged, w.noSuccessors, w.morsels = true, true, 1
+	r := w.newRun(w.plan())
 	clear(r.workers)
 	w.script = once(15*time.Second, func(r *run) {
 		for rank := range r.workers {
@@ -133,8 +132,8 @@ func TestColdStartsDoNotMakeARoundWithSlowLinksSeemOverdue(t *testing.T) {
 			}
 		}
 	})
-	if r.finish(); !r.dealer.regroups {
-		t.Errorf("the round has run its course, for %v", r.now)
+	if r.finish(); !r.dealer.regroups || r.dealer.ending > 20*time.Second {
+		t.Errorf("the round went on for %v", r.dealer.ending)
 	}
 }
 
