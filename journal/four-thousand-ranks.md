@@ -71,10 +71,68 @@ That is 1.3 MB a worker at 4,000, or 20 ms of its link, but it fills the cores w
 - A bundle that is overdue is given up for single requests, each with goroutines of its own. Frames rose from 2.2M to 9.8M at 2,000 ranks, and workers from 15 MB to 180.
 - Pairs whose links went silent turned to the store: 36,000 objects of frames, from hosts whose own network was the trouble.
 
+## Few holders, and no merging
+
+**The problem.** Every rank exchanged a message with every owner, in the fill and again in the lookup, however little they had for each other.
+
+| Option | Verdict |
+|---|---|
+| Few makers | Mends the fill. The lookup still asks every owner, if only to say that it has no keys for it |
+| No empty requests | An owner could not tell that it has heard all keys, and the fill would stay |
+| Bundles that do not fall apart | Keeps the square, at a lower price |
+| **Few owners** | Mends both. A set with fewer buckets than ranks already worked, for jobs that grow |
+
+The owners number the square root of the step's bytes over 8 KiB, and at least 64, if that is at most half of the ranks. The main job keeps all, also on 4,000. A set that overflows its few owners begins again on all.
+Shuffles, sorts and lookups that sample keep all ranks too, since heavy keys are spread over partitions. **Their tiny jobs still grow as the square.**
+
+That left [merged requests](merged-requests.md) only those cases, and they were never used for the main job. We deleted them in ffa0a889, with 400 lines.
+
+| 250 ranks on four busy cores, one run each | Seconds | MB exchanged |
+|---|---|--:|
+| As it was | 27.5, 20.2, 12.4, 21.2 | 27 |
+| Few owners, which merging does not serve | 23.3 | 6.9 |
+| The same without merging | 16.5, 19.5, 28.8 | 6.9 |
+| With all that follows | 14.8, 16.4 | 6.9 |
+| By shuffle: as it was; now | 12.8; 16.6 | |
+
+At this size the times are the machine's noise, and the shuffle shows what merging gained. The gain is at thousands: see the end.
+
+## What else fed on load
+
+Sixty workers to a core reproduce it. One such run needed 32,000 requests, and sent 52,000, with 15,000 cancellations, 30,000 questions and 79,000 pings.
+
+| Under load | Which cost | Now |
+|---|---|---|
+| Calls stay open for long | Each rank asked about one in every tick, and each question was followed by a ping. Among 4,000 that is 40,000 questions a second, from 20 s on | A whole job asks at most 1,600 a second |
+| A link is slow to come, or stalls | After 1 to 4 s its frames took the store, where one takes 6 s among 1,000 ranks | A late route is waited for as long as the store would take |
+| A full network makes somebody late all the time | A late owner's request becomes 16, and it was not waited for again. At full size 395,000 such were up to a third of all calls | An asker that has found many late forgets them, and doubles its patience |
+| Owners fill at different speeds | Half a second made one late, and its 16 heirs asked every maker | The first wave waits half as long again as the round has run. Heirs hesitate from 16 ranks on, where they did from 64 |
+| All wait for the fill, so all seem slow | The dealer cut their only morsels up: 306 deals, each with a call to every owner, and none won | The dealer's own rules have since changed. Among 4,000 it still made 927 |
+| The coordinator is replaced | Each worker dialled both relays five times a second, with a handshake. The successor, on their machine, replaced all who had not come in 3 s | Workers take turns, and the wait grows with the ranks |
+| Links break in numbers | Each end reminded the other through the rendezvous every 4 s | Eight for each worker in that time |
+
+We measured only the third and fourth apart, on [the model with half of its gateways symmetric](the-store-as-a-route.md#the-lighter-corner). With no second copies at all it took 15.8 s for 18.9. **Doubling alone gained nothing there:**
+a trace showed that 188 of 190 such requests came from a mark that the fill had left, and hardly any from a timeout. An asker of 64 ranks seldom has 13 marks.
+
+**Heartbeats.** Their JSON was a fifth of the coordinator's CPU, so we first left them. [A slow link](no-inbound-port.md#a-slow-link) then showed that their bytes matter. From 40 ranks on, only every few have the report's figures.
+
+## On many machines, again
+
+The same 64 machines of 4 cores, one verified run each.
+
+| Ranks | | Before, s | Now | Data frames, millions | Coordinator's CPU, s |
+|--:|---|--:|--:|--:|--:|
+| 2,000 | Clean | 13.7 | 11.3 | 1.0, from 2.2 | 18 |
+| 2,000 | Faults | 48.1, on 32 machines and paced | 15.8 | 1.0, from 9.8 | |
+| 4,000 | Clean, with few owners and the first two rules | Not done | 59.9 | 3.0 | |
+| 4,000 | Clean, with the first five | | 42.2 | 2.9 | 67 |
+| 4,000 | Faults, with the first five | 58.7 | [Not done after 125](where-the-time-goes.md#a-takeover-among-4000) | | |
+
+Frames now grow as the grid's links do. Of the 42 s, the median rank had written at 18 and the round was saved at 28.
+
 ## What is left
 
-1. A small table should have few makers, so that the pairs number its morsels times the ranks. Or a corner should merge its column's empty replies into one head.
-2. A bundle should not fall apart while most of its siblings are late too.
-3. A rank costs four writes: a file's three, and its checkpoint's state. For 4,000 that is 4.6 s at one prefix's limit. A small file could be one write, and small state could go with the checkpoint.
-4. Heartbeats could leave out what has not changed.
-5. 2,000 workers on one machine were not run. At 15 MB and a few more for their links they should fit in 50 GB, unless their cores are so short that bundles fall apart.
+1. Pings and their answers are two frames for every three of data, since a corner that is seldom used is pinged at each use.
+2. A mark of lateness could need two lost races. That would cost a slow link half a second once.
+3. A worker that is runnable but has no core keeps Go's scheduler monitor polling, which was a sixth of all CPU at 60 workers to a core.
+4. A rank's file costs three writes, which for 4,000 is 3.4 s at one prefix's limit.

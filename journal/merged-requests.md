@@ -1,5 +1,7 @@
 # Requests that corners merge, and three loops that fed on load
 
+Merging was later [deleted](four-thousand-ranks.md#few-holders-and-no-merging). The rules against the three loops remain.
+
 **The problem.** Since fills and lookups became [calls](calls.md), the scale model's workers took 2,440 s of CPU where they had taken 1,620. We set out to profile that on one machine,
 and the first two clean joins, on 400 and 256 ranks, never ended. The first replaced 274 healthy workers in two minutes. That is the run which [we could not explain](second-copies-at-scale.md).
 

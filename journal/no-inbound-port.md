@@ -48,7 +48,23 @@ So a pass's ninth is refused, and a worker that has a rank calls with its own ce
 
 Nothing that we could measure. On 32 machines, 1,000 workers joined tiny tables in 7.0 s through two relays, and in 6.8 s directly, one run each.
 With one relay killed while it had 500 of them, then 10 workers and then the coordinator, the answer was exact and 10 were replaced. [four-thousand-ranks.md](four-thousand-ranks.md) has the runs.
-Those links had no delay and no cap, so a laptop's slow uplink has not been tried.
+Those links had no delay and no cap.
+
+## A slow link
+
+100 workers joined tiny tables through the relays, with the coordinator's link capped each way. One verified run each.
+
+| Cap | Seconds |
+|---|--:|
+| None | 3.2 |
+| 10 Mbit/s | 4.2 |
+| 1 Mbit/s | **Not done after 90** |
+| The same with brief heartbeats | 36 |
+
+We had feared for the plans on the uplink. It was the downlink: a heartbeat has about a kilobyte, so 100 workers send 2 Mbit/s, and seals and checkpoints waited behind a queue that only grew. Nobody was replaced.
+Three quarters of that kilobyte are figures for the report, which a job of 40 ranks or more now sends only in every few heartbeats.
+
+By that, 1,000 workers should have some 100 Mbit/s down and up to lose only a second. On 10 Mbit/s up, their handshakes and plans alone take about 10 s, since each gets its own copy.
 
 ## The rest
 

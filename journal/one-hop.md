@@ -58,3 +58,36 @@ From 1,500 ranks it keeps the grid too: the descriptors then reach about half of
 
 They are used for replies of up to 512 bytes, and only on the plain grid. The main job's have tens of kilobytes on 1,000 workers and a few on 4,000, so they neither help nor hinder it, and we did not time them in the model.
 They stay for what [they were measured to gain](merged-requests.md#what-each-gained): a third of the time and 40% of the CPU of a tiny join on 500 workers that share cores.
+
+## The model at 250, 500 and 1,000
+
+On 32 quiet cores, one verified run each, with a sixteenth of the rows. Two workers then exchange a quarter and an eighth of what they do at full size, so headers count for more.
+
+| Workers | Seconds | Over 64 | A worker's CPU, s | Frames a worker |
+|--:|--:|--:|--:|--:|
+| 64 | 11.4 | | 1.2 | 2,100 |
+| 250 | 12.8 | 1.13 | 3.0 | 6,900 |
+| 250 on the grid | 13.6 | 1.20 | 1.9 | 7,100 |
+| 500, short of CPU | 13.2 | 1.17 | 4.0 | 12,700 |
+
+Of the 1.9 s that 500 lose, 0.8 are in the two ends, and 1.1 in the round.
+
+**1,000 could not be judged.** With a thirty-second of the rows and a clock 14 times slower, the cores were full throughout, and we stopped it at 22 s with three quarters sealed. It did not collapse: all routes were there at 5.2 s.
+A worker has a call for each rank in each of 12 waves, whatever the rows, and each costs the machine some 0.3 ms with its two gateways. The run needs a clock about 32 times slower, which is ten minutes.
+Even then a reply would have 300 bytes and as many of headers, where the real one has 10,000.
+
+## A second collapse, in real time
+
+On 64 machines [no row was joined in 116 s](where-the-time-goes.md), where the grid had its buckets after 22. By the job's counters:
+
+| Seconds | |
+|---|---|
+| 4 to 16 | 450,000 handshakes. The network carries a tenth of its bytes, also from the store, and drops packets |
+| From 20 | Links of the grid stall. Their ends remind each other through the rendezvous, 19,000 times a second |
+| From 36 | Pairs turn to the store, and to second servers |
+
+We could not reproduce that on 144 workers, with 40% loss or with all links cut for 6 s. So this is from reading: a stalled link leaves a stale entry in a gateway, for which a worker moves to another port. That made all of its shortcuts new, and both ends punched them again.
+Their handshakes also counted as the worker being busy, which puts off the repair of the grid for up to a minute.
+
+Now a shortcut is dialled at a pace, given up after 4 s, and never dialled again for that worker. A worker that has lost a sixteenth of its links in silence uses none any more.
+With all links cut for 6 s, 144 workers took 21 s where they had taken 31, in one run each.

@@ -91,13 +91,52 @@ to relays that were 9 times as slow. The model took 34 s, though short of CPU. N
 With 15% cones the model took 48 s. Under half of the ranks sent through the store, so the job kept its small waves, and yet every wave waited for those ranks.
 Planning again from an eighth of the ranks on, and rating the store a third cheaper against the relays, gave 37 s together. That is 2.9 times a clean run, and worse than having no cone at all. We have not found why.
 
+### The lighter corner
+
+The cause was threefold. A row or column with few cones carried as much as any other, and all waited for it. The store then took only the worst lines, so a job paid for slow cones and for the store, one after the other.
+And askers took both for late owners, whose heirs added to the load: [four-thousand-ranks.md](four-thousand-ranks.md#what-else-fed-on-load).
+
+A call has two corners. It now takes the one that burdens the cones least, which both ends work out from the roster. By a simulation of all pairs, the busiest cone then carries so many times a worker's own exchange:
+
+| Cones | 64 ranks: fixed; lighter | 1,024 ranks: fixed; lighter | Their mean |
+|--:|---|---|--:|
+| 15% | 10.7; 11.1, and half as much on the relays | 35; 12.6 | 10.6 |
+| 30% | 8.9; 5.9 | 13.9; 5.1 | 4.7 |
+| 50% | 5.2; 3.1 | 4.8; 3.1 | 2.7 |
+
+Drawing the corner in proportion was worse than taking the better one. Since all cones now carry about the same, capacity goes by all of them together, and no threshold is searched for.
+
+The model on 64 workers and four cores, which takes 11.4 s with cones alone. Each figure is one verified run with its own draw of gateways, and most were short of CPU.
+
+| Seconds with so many cones | None | 15% | 30% | 50% |
+|---|--:|--:|--:|--:|
+| Before | 26.3 | 37.1 | | |
+| A store that is needed takes all crowded lines, and drops an earlier attempt's frames | 27.8, 26.7 | 31.9 | 37.0 | 18.9 |
+| The store is rated cheaper, with fixed corners | | | 32.0 | **26.3** |
+| The lighter corner | | | 26.2 | 17.0 |
+| Patient guesses, and heirs that hesitate. All ranks allow for the store's latency once the plan does | | **26.6** | **24.1** | **15.1** |
+
+**Guesses.** A guess waited 40 ms for its answer, but a link that is downloading queues 100 ms. So hits were missed, and some ranks had no route until a second spray, 8.5 s into the job.
+After its first 256, a guess now waits 320 ms. The last route then came at 4.3 s.
+
+**The goal of 1.6 is met from about half cones on, and no mix is worse than none.** What stands in the way:
+
+- *With cones,* a pair of symmetric ranks crosses 1.7 cones on the grid. At 15% each cone then carries 1.4 GB, or 18 s of its link. One hop through a cone that both ends have punched would halve that, and needs about 24 helpers a rank.
+- *Through the store,* a trace shows 2 s for each hop: the pause after the last object, then a write and a read, for the slowest of all. Three trips follow each other, and the 4.4 s of output overlap with none.
+
+### Small requests by the relay
+
+A fill's request has 33 bytes and may overtake, so in 7ccd8b31 those kept to the relays while rows took the store. It should have saved one trip of four. **It lost.**
+On 64 workers it gained nothing that we could see. On 1,000, a million requests waited for tunnels, the last of which came after 16 s, and then crossed the relays twice. The median rank had saved its buckets at 31 s where it had at 19.5,
+and the job took 57 s for 48. That run had a thirty-second of the rows, and its verification was cut off. We took the rule out again, and have not run that size since.
+
 ### The doctor
 
 On a busy machine `lockstep doctor` found its relay slow, and reported the store's bytes in place of the routes that it is there to measure. It now runs with `ExchangeLinks`, which has no last rung.
 
 ## Not done
 
-- **Small calls by the relay.** A request may overtake safely, so tiny ones could take the relay while replies take the store. That would halve a fill's round trip.
+- **Small messages cross a relay twice** on the grid, since tunnels are only between neighbours. Rows do not: they take the store.
 - **Hops by the store's speed.** The graph goes by S3's limits. A slower server would do better with two hops from 20 ranks on, and a directory needs no pace at all.
 - **A slow worker on the way.** The grid avoids a slow corner, and the graph only an absent rank.
 - **Links that deliver next to nothing** are still the detector's to judge. Timing direct links too would let the store replace `starvation.go` and the probes.

@@ -27,3 +27,6 @@ Then a shortcut that died had all the others tested. All 16,000 ends were closed
 **Since the store became a route,** the review's job no longer shows it, but only because `--exchange store` now uses no links. So we ran it with the direct exchange, on 144 workers and four cores.
 Four runs took 20.5 to 23.4 s, with no round over 11.2 s, against 16.2 s behind ordinary gateways and 11.6 s on the grid. Nearly all shortcuts died, and the workers' CPU rose from 46 s to about 60. No rank stalled, but four runs do not show that none can.
 A rule that would rule it out is to send no call into a shortcut that has been idle for longer than the grid's keep-alive interval, until a ping has been answered. We did not build it, since it would also move calls off sound shortcuts after every pause.
+
+**The last fix.** A worker that has lost a sixteenth of its links in silence uses no shortcut again, so only one step of a chain can wait for dead ones. They stay open, which spares the reports that made closing them fail.
+On those 144 workers, later rounds took 2.0 to 2.2 s where they had taken 2.2 to 3.2, against 1.5 to 2.0 behind ordinary gateways, and questions fell from 60,000 to 13,000. Test: `TestNoShortcutIsUsedOnceManyLinksHaveDiedInSilence`.

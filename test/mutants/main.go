@@ -161,7 +161,7 @@ var wrongAnswer = regexp.MustCompile(`a wrong answer was (committed|given).*`)
 func main() {
 	missed, chosen := 0, regexp.MustCompile(strings.Join(os.Args[1:], "|"))
 	fmt.Println("| Promise | Broken on purpose | Caught by |\n|---|---|---|")
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, routeMutants) {
 		if !chosen.MatchString(m.what) {
 			continue
 		}

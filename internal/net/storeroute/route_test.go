@@ -24,6 +24,7 @@ type bucket struct {
 	objects          sync.Map
 	reads, writes    atomic.Int64
 	reading, writing gauge
+	stall            atomic.Int64 // how much longer the next read takes
 	// spoil, if set, changes each object as it is written. Nil loses it.
 	spoil atomic.Pointer[func([]byte) []byte]
 }
@@ -63,6 +64,7 @@ func (b *bucket) ReadOwn(_ context.Context, key string, p []byte, offset int64) 
 	b.reading.add(1)
 	defer b.reading.add(-1)
 	time.Sleep(time.Duration(10+b.reads.Add(1)%50) * time.Millisecond) // so that reads overtake each other
+	time.Sleep(time.Duration(b.stall.Swap(0)))
 	data, ok := b.objects.Load(key)
 	if !ok {
 		return store.ErrNotFound
@@ -386,6 +388,21 @@ func TestFramesOfAnAttemptThatIsOverAreNotCarried(t *testing.T) {
 		j.settle()
 		if got := j.workers[63].frames; len(got) != 2 || got[0].Attempt != now || left.Load() != 3 {
 			t.Errorf("%d frames have come, and %d are let go", len(got), left.Load())
+		}
+	})
+}
+
+func TestAFrameWaitsForAnEarlierOneWhoseReadStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJob(t, 2)
+		j.stall.Store(int64(5 * time.Second))
+		for seq := range 2 {
+			j.send(0, 1, seq, 100)
+			time.Sleep(time.Second)
+		}
+		j.settle()
+		if got := j.workers[1].frames; len(got) != 2 || got[0].Data().Seq != 0 {
+			t.Errorf("%d frames have come, and the first is not the earliest", len(got))
 		}
 	})
 }
