@@ -7,6 +7,7 @@ package engine_test
 import (
 	"context"
 	"encoding/json"
+	"sync"
 	"testing"
 
 	"lockstep"
@@ -50,16 +51,27 @@ func TestWorkersOfALargeJobSendRowsOf24MiBInOneGiB(t *testing.T) {
 	c.check(t, c.start(t, join.Program))
 }
 
-// Rank 2 holds a bucket and rank 3 does not. Both read rows of either table.
+// Rank 2 holds a bucket and rank 3 does not. Both read rows of either table. A round may do without one that is late, which then dies in the next.
 func TestASmallTableOfALargeJobHasFewHoldersAndOutlivesThem(t *testing.T) {
 	const ranks = 128
-	c := trial{args: join.Args{How: join.Full, Plan: join.PlanLookup, MinRounds: 2}, options: locksteptest.Options{
-		Ranks: ranks, Topology: lockstep.TopologyGrid, Kills: []locksteptest.Kill{{Rank: 3, Round: 1, BeforeStep: true}, {Rank: 2, Round: 2, BeforeStep: true}},
-	}}
+	c := trial{args: join.Args{How: join.Full, Plan: join.PlanLookup, MinRounds: 2}, options: locksteptest.Options{Ranks: ranks, Topology: lockstep.TopologyGrid}}
 	c.left, c.right = sortedTables()
-	c.check(t, c.start(t, altered(func(o *plan.Task) {
+	program := altered(func(o *plan.Task) {
 		if buckets := o.Query.Sets[0].Buckets; buckets != ranks/2 {
 			t.Errorf("the table has %d buckets", buckets)
 		}
-	})))
+	})
+	var job *locksteptest.Job
+	var killed [ranks]sync.Once
+	started, diesFrom := make(chan struct{}), map[lockstep.Rank]int{3: 1, 2: 2}
+	program.Step = func(ctx context.Context, r *lockstep.Round) error {
+		if round, dies := diesFrom[r.Rank()]; dies && r.Number() >= round {
+			<-started
+			killed[r.Rank()].Do(func() { job.Kill(r.Rank()) })
+		}
+		return join.Program.Step(ctx, r)
+	}
+	job = c.start(t, program)
+	close(started)
+	c.check(t, job)
 }
