@@ -83,7 +83,7 @@ That is 1.3 MB a worker at 4,000, or 20 ms of its link, but it fills the cores w
 | **Few owners** | Mends both. A set with fewer buckets than ranks already worked, for jobs that grow |
 
 The owners number the square root of the step's bytes over 8 KiB, and at least 64, if that is at most half of the ranks. The main job keeps all, also on 4,000. A set that overflows its few owners begins again on all.
-Shuffles, sorts and lookups that sample keep all ranks too, since heavy keys are spread over partitions. **Their tiny jobs still grow as the square.**
+Shuffles and lookups that sample keep all ranks too, since heavy keys are spread over partitions. So do groups and sorts, which we have not tried with few. **Their tiny jobs still grow as the square.**
 
 That left [merged requests](merged-requests.md) only those cases, and they were never used for the main job. We deleted them in ffa0a889, with 400 lines.
 

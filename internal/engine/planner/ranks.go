@@ -30,9 +30,8 @@ func (p *step) attend() {
 func (p *step) fewBuckets() int {
 	const worthACall, least = 8 * plan.KiB, 4 * place.Cut
 	build, probe := &p.Sides[skew.Build], &p.Sides[skew.Probe]
-	// Heavy keys are spread over partitions, a sort's ranges are its files, and a set that outlasts its step is held with others.
-	isLookup, isGrouping := p.joins() && !p.samplesFor(p.Plan), !p.joins() && p.Combines
-	if !isLookup && !isGrouping || !p.hasSink() || len(p.Kept) > 0 {
+	// A sample spreads heavy keys over partitions, and a set that outlasts its step is held with others.
+	if !p.joins() || p.samplesFor(p.Plan) || !p.hasSink() || len(p.Kept) > 0 {
 		return 0
 	}
 	bytes := p.Held*build.RowBytes + p.passed(skew.Probe)*(probe.Pilot.KeyBytes+build.RowBytes)
