@@ -12,7 +12,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [mesh-parts](mesh-parts.md): one loop, a type for each part of the mesh, and a healing policy with no kernel.
 - [detours](detours.md): a worker asks its neighbours for a way to a peer, and only once links have stopped coming.
 - [topology](topology.md): the full mesh where links are the limit, and the grid where cores are.
-- [one-hop](one-hop.md): shortcuts held up the grid's own links; they wait for it, and are the default on Lambda.
+- [one-hop](one-hop.md): shortcuts held up the grid's own links; they wait for it, give way in trouble, and are not the default.
 - [absent-corners](absent-corners.md): frames go around a corner that is absent or slow, by three hops if they must.
 - [healing-links](healing-links.md): the kernel's retransmissions, not pings, tell a dead link from a slow worker.
 - [without-tcp-info](without-tcp-info.md): the socket's queues stand in for it, so the rules of healing stay the same.

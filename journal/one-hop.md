@@ -1,4 +1,4 @@
-# Shortcuts wait for the grid, and are the default on Lambda
+# Shortcuts wait for the grid, and give way to it
 
 **Problem.** On the grid, a sixth of a worker's uplink carries other workers' bytes. [Shortcuts](topology.md#shortcuts) avoid that, but on 1,000 workers
 [a join of 25 s had not ended after 70](merged-requests.md#on-1000-workers), with the cores half idle. Nobody knew why.
@@ -91,3 +91,7 @@ Their handshakes also counted as the worker being busy, which puts off the repai
 
 Now a shortcut is dialled at a pace, given up after 4 s, and never dialled again for that worker. A worker that has lost a sixteenth of its links in silence uses none any more.
 With all links cut for 6 s, 144 workers took 21 s where they had taken 31, in one run each.
+
+**They are no longer the default.** That remedy has not run on 1,000 workers, and `auto` takes a grid only from 500, so we deleted its rule for Lambda. That costs the model about a second.
+The cause may be the test machines, with 16,000 connections each, but a default must not rest on that. One verified run of `bench/machines` with `--topology hybrid` on 1,000 workers would bring the rule back.
+We kept the shortcuts and did not build the next best, answers that corners cache: by calculation that saves 34 MB a worker where they save 100.

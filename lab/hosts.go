@@ -44,7 +44,7 @@ func (h Hosts) remote() submit.Remote {
 
 func (h Hosts) Limits(j lockstep.Job) lockstep.Limits {
 	resolved := j.StatedLimits()
-	resolved.Lambda, resolved.SharedNetwork = h.ModelAWS, true
+	resolved.Lambda = h.ModelAWS
 	resolved.SlowStore, _ = describeStore(j.Out, h.ModelAWS)
 	return resolved
 }

@@ -128,8 +128,6 @@ func (c Config) WithDefaults() Config {
 	case c.Topology == control.FullMesh || c.Topology.HasGrid():
 	case !c.PreferGrid(c.Ranks, viaStore):
 		c.Topology = control.FullMesh
-	case c.PreferShortcuts(c.Ranks, viaStore):
-		c.Topology = control.Hybrid
 	default:
 		c.Topology = control.Grid
 	}

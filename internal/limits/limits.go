@@ -27,8 +27,6 @@ type Limits struct {
 	// run on. They are zero if there is none, or if they are not known.
 	SharedCores  int   `json:"shared_cores,omitempty"`
 	SharedMemory int64 `json:"shared_memory,omitempty"`
-	// SharedNetwork says that several workers run on each machine, whose network passes only so many packets for all of them.
-	SharedNetwork bool `json:"shared_network,omitempty"`
 	// Lambda says that workers start cold, and get cores in proportion to their memory.
 	Lambda bool `json:"lambda,omitempty"`
 	// MoreFunctions is how many the workers are divided among, beyond the first.
@@ -124,10 +122,6 @@ const (
 	// gridAlwaysFrom is where it is better in any case. A larger full mesh takes
 	// longer to punch, while rows compete with its handshakes, than a second hop costs.
 	gridAlwaysFrom = 500
-	// Beyond shortcutsUpTo ranks, a worker has descriptors for shortcuts to hardly half of the others.
-	shortcutsUpTo = 1500
-	// Shortcuts should take some 30 MB, and half a second of CPU to punch. A function has those to spare from shortcutsMemory.
-	shortcutsMemory = 1769 * mib
 	// coreRate is the bytes a second that one core can exchange.
 	coreRate = 150e6
 )
@@ -137,11 +131,4 @@ const (
 func (l Limits) PreferGrid(ranks int, viaStore bool) bool {
 	linkBound := l.LinkRate > 0 && !viaStore && (l.SharedCores == 0 || int64(ranks)*l.LinkRate <= int64(l.SharedCores)*coreRate)
 	return ranks >= gridAlwaysFrom || ranks >= gridFrom && !linkBound
-}
-
-// PreferShortcuts reports whether a grid should have shortcuts. They save a link's bytes, but cost CPU and, on
-// many ranks, more packets. So they are for workers that have a machine each. See journal/one-hop.md.
-func (l Limits) PreferShortcuts(ranks int, viaStore bool) bool {
-	ownMachines := l.Lambda && l.SharedCores == 0 && !l.SharedNetwork
-	return ownMachines && l.LinkRate > 0 && !viaStore && ranks <= shortcutsUpTo && l.Memory >= shortcutsMemory
 }
