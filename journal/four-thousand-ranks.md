@@ -126,7 +126,7 @@ The same 64 machines of 4 cores, one verified run each.
 | 2,000 | Faults | 48.1, on 32 machines and paced | 15.8 | 1.0, from 9.8 | |
 | 4,000 | Clean, with few owners and the first two rules | Not done | 59.9 | 3.0 | |
 | 4,000 | Clean, with the first five | | 42.2 | 2.9 | 67 |
-| 4,000 | Faults, with the first five | 58.7 | [Not done after 125](where-the-time-goes.md#a-takeover-among-4000) | | |
+| 4,000 | Faults, with the first five | 58.7 | [Not done after 125](where-the-time-goes.md) | | |
 
 The last two rules and brief heartbeats came after these runs, and have not been run at that size.
 Frames now grow as the grid's links do. Of the 42 s, the median rank had written at 18 and the round was saved at 28.
