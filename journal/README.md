@@ -104,7 +104,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [slow-links](slow-links.md): a gauge for each link, a round that ends to go on without many slow ones, and rounds that fill a life.
 - [who-is-late](who-is-late.md): estimates that make fewer needless copies, the price of the minute, and steady deaths.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
-- [spools](spools.md): a rank keeps all parts of a spool in one object, with a sum in every block and a small index for each part.
+- [passes-that-workers-outlast](passes-that-workers-outlast.md): while workers keep dying, a shuffle or a fill is given up and cut into small passes.
+- [spools](spools.md): a rank keeps all parts of a spool in one object for each seal, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
 - [planning-steps](planning-steps.md): the planner plans one step at a time, and gives up one that does not fit.
 - [running-a-step](running-a-step.md): each lookup of a chain has its own goroutine and memory, and a fill uses more cores by making several morsels at once.
@@ -181,7 +182,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [reader-steps](reader-steps.md): a reader looks ahead at indexes, so that one long entry does not shorten every step.
 - [absent-keys](absent-keys.md): a Bloom filter from the owners, when few rows match, and why bursts of prefetches fail.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
-- [recut-chunks](recut-chunks.md): a page that many ranks want is read by a few, and written again in small parts.
+- [recut-chunks](recut-chunks.md): a page that many ranks want, or that is in a row group too long for a life, is read by a few, and written again in small parts.
 - [large-pages](large-pages.md): a page of many megabytes is expanded as it is read, and Snappy is cut where its encoders cut it.
 - [ordinary-tables](ordinary-tables.md): a disagreement belongs to a column, and a semi join counts duplicates instead of holding them.
 - [other-readers](other-readers.md): valid Parquet that pyarrow, pandas, Polars or fastparquet get wrong, and what the writer avoids.

@@ -45,6 +45,30 @@ We had guessed that plain pages with Snappy would be the cheap choice. They are 
 plain pages with no codec lose far more on the link than they save. Spools use the output's encodings with Snappy, except that strings may drop their dictionary.
 The two last rows differ by less than the machine's noise.
 
+On a link that is the limit, the planner now chooses Zstandard for a spool as it does for the output. Rows of hexadecimal text then take two thirds of the bytes, and the main job's 86%.
+
+## Seals
+
+A spool once counted only at its end. So a round had to be small enough to end within a life, and it downloaded, then uploaded, and then waited for new workers.
+Now each wave ends an object, which goes up while the next wave is read, and the seal names all objects so far. An object needs no part of 5 MiB, so a life has eight waves or more. The cover needed no change.
+
+A seal gives every part one more row group, and so its reader one more request. So it must follow 20 ms of work for each part, except for the first, which lets a round count something.
+Spilling 18 MB for each worker with lives of 10 s took 46 s before, on small row groups, and takes 23 now, with Zstandard. On ten workers of 3 GiB, with one round for each part, a join of 1,500M x 450M rows has 17 rounds where it had 53.
+
+Each seal repeats the names of the objects before it. With 32 waves that is about 90 kB for a rank, by calculation.
+
+## Rows in the order of their owners
+
+This lost, and is in a4d492b1 to df8a7619. A part's rows were written in one section for each future owner, so that each rank would read mostly its own, and send few. It was only a hint: the rows were hashed and routed as ever.
+
+| | Exchanged | Read | Requests | Seconds |
+|---|--:|--:|--:|--:|
+| 8 workers at 8 Mbit/s, without and with | 76, 22 MB | 421, 507 MB | | 99, 110 |
+| 10 workers at 625 Mbit/s, without and with | 30, 20 GB | 183, 215 GB | 163,000, 817,000 | Not comparable: the second had slower machines |
+
+The second pair also differs by the seals and the codec. On 32 workers at 8 Mbit/s, with row groups of 20 kB, a part's sample alone outlasted a life.
+Every rank writes a piece for every other, so this is an exchange through the store, with its requests. We suspect that a hot key spoils the rest: shares are even, so one large section shifts all later ones to the wrong ranks.
+
 ## Damage
 
 Pages have checksums, but their headers do not. A hash for each range, as `Round.Get` needs, would fix the ranges that can be read.

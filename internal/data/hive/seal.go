@@ -10,8 +10,8 @@ const (
 	// Each seal repeats the footer, which grows with the file. So a seal must follow so many times its bytes.
 	bytesPerFooterByte = 50
 	// A seal of partitions costs a write for each open file. All ranks together may have mostCut of those, which
-	// is what S3 takes in half a second, and each rank two. It also names every file so far, of which there may be mostNamed.
-	mostCut, mostNamed = 1750, 64
+	// is what S3 takes in half a second, and each rank leastCut. It also names every file so far, of which there may be mostNamed.
+	mostCut, leastCut, mostNamed = 1750, 2, 64
 )
 
 // seals reports whether the Writer has one file open at a time, which is cut as it grows.
@@ -25,7 +25,7 @@ func (w *Writer) CanSeal() bool {
 }
 
 func (w *Writer) canSeal() bool {
-	if !w.seals() && (!w.options.Seals || len(w.files) > mostNamed || len(w.open) > max(mostCut/w.round.Ranks(), 2)) {
+	if !w.seals() && (!w.options.Seals || len(w.files) > mostNamed || len(w.open) > max(mostCut/w.round.Ranks(), leastCut)) {
 		return false
 	}
 	cut := 0

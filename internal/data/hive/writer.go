@@ -142,7 +142,7 @@ func (w *Writer) add(p *partition, sorted bool, put func(*parquet.Writer) error)
 			return lockstep.Fatal(fmt.Errorf("the output has too many small files for workers of %d MiB: one has written %d in this round, and has no memory for more: "+
 				"give several times the --memory, which makes the files larger, and the job resumes; or partition by columns with fewer values, and give --overwrite", memory>>20, len(w.files)))
 		}
-		f = &file{writer: w, partition: p, position: w.options.Position}
+		f = &file{writer: w, partition: p, position: w.options.Position, expectsSeals: w.options.Seals && len(w.open) < leastCut}
 		w.files, w.open[p], p.files = append(w.files, f), f, p.files+1
 		if f.parquet, err = parquet.NewWriter(f, w.layout.Stored, w.options.WriteOptions); err != nil {
 			return err
@@ -258,6 +258,8 @@ type file struct {
 	bytes, groups, held int
 	rows, position      int64
 	whole               *lockstep.Prefix // or nil
+	// expectsSeals has its upload hold enough back for one, which only a few can afford.
+	expectsSeals bool
 }
 
 func (f *file) Write(p []byte) (int, error) {
@@ -283,7 +285,7 @@ func (f *file) begin() (err error) {
 		f.out, err = w.round.OutputIn(w.ctx, f.partition.directory, f.position, ".parquet")
 	}
 	if err == nil {
-		if w.seals() {
+		if f.expectsSeals {
 			f.out.ExpectSeals()
 		}
 		_, err = f.out.Write(f.head)
