@@ -36,6 +36,7 @@ The same job with row groups of 20,480, which takes 43 to 45 s without deaths. E
 | Zstandard for spools, and rounds that the clock ends | 17 | 23 | 46 | 86 and **84**, or 1.9 times |
 
 At half the size with lives of 5 s it took 55 s for 24.5, and at twice the size with lives of 20 s, 177 for 85.
+Another clean run of that size had not ended after 170 s: its table happens to be nearly sorted, and three samples in ten put a lookup under the three times that its order is worth.
 
 **The parts were slow because the estimate was wrong.** The narrow table is held here, and a wide probe row has several partners. The cost function counted its bytes for each, although a row group stores them once: 380 bytes a row for 57.
 The pace made up for that with a factor, which then swung between 0.16 and 1.2 from build rounds to probe rounds. Some parts took four rounds, and others outlasted their workers and were done again. With the size mended the factor stays near 0.9.

@@ -74,4 +74,3 @@ The smaller waves are kept mostly for their seals, which come every 7 s and not 
 
 - **A share that is not downloaded whole has few waves,** as from a directory, so a death loses much of it. Waves of 128 MiB cost 3 to 18% more CPU on 20M x 3M rows with two workers, in three turns, so we did not take them.
 - **A seal names all parts so far,** so the coordinator holds bytes that grow with the square of a file's seals: by calculation 150 MB for 1,000 ranks with 80 each.
-- **A spool has one seal, at its end.** See [parts that fit a life](parts-that-fit-a-life.md) for what that costs.

@@ -21,7 +21,7 @@ Unless a row says otherwise, 3M x 450,000 narrow rows are joined on 16 workers o
 
 - **Slow workers still cost more than they give.** The four fast ones alone took 15.7, 16.3 and 15.1 s, under half of the time with the twelve slow ones' help.
 - **The job with short lives fails,** saying that its workers spend most of their lives on starting and loading. Both runs replaced 96 workers and read 771 MB. There was no time for a third turn.
-  [Its row groups are too large for a life](parts-that-fit-a-life.md#what-it-gains-by-itself).
+  Its row groups were too large for a life. [It now takes 1.9 times the clean run](parts-that-fit-a-life.md#large-row-groups).
 - **One row group is read three times over:** 347 to 349 MB, against 115 to 123 with small ones.
 
 ## The first four again

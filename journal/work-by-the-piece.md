@@ -17,7 +17,7 @@ A dealer that is wrong, or that a new coordinator has begun afresh, costs time a
 
 **Rows.** A worker writes its own morsels into one file, and seals after each that leaves a large enough part. Each dealt morsel gets a file of its own and never crosses the edge of a planned one.
 So two seals are nested or apart, whenever either worker stops, and the largest-first rule finds a full cover if there is one. A file holds one range and is named by its first position, so the order is kept.
-A spool or a partitioned output has one seal, at its end.
+A spool or a partitioned output first had one seal, at its end. Both [now](spools.md#seals) [follow](partitioned-output.md#seals) the same rule.
 
 **Buckets.** Filling, joining shuffled rows, merging, sorting and deciding are done by a bucket's owner, or by its second servers when the dealer says so. Those already get second copies to answer lookups.
 Each kind of work has its own seals and its own cover. A fill is sealed twice: with its counts when it is built, and again when it is saved. The first is enough if no later round needs the rows.
@@ -90,6 +90,5 @@ With the old pace and the clock only as a limit it was 128,000. So `pace.go` sta
 ## Left to do
 
 - When most workers are slow, the dealer learns it only from seals that do not come, about 14 s into that job. Until then they ask for waves that they will never write, over the links that all answers need. An early measure of each link would let it call them off, and have askers turn to second servers. [That came later](slow-links.md), in another way.
-- A spool or a partitioned output has one seal, so a death loses a share of the round.
-- A pass of a shuffle counts for a bucket whole or not at all.
+- A pass of a shuffle counts for a bucket whole or not at all, and is only [made smaller](passes-that-workers-outlast.md) when workers keep dying.
 - A successor begins its rank's buckets anew although they are sealed. The round does not wait for that.
