@@ -38,7 +38,11 @@ what people did before. So a partitioned file's name says how deep it lies.
 
 A partitioned output once had one [seal](seals.md), at its end. It now follows the rule of a flat one: a seal names a prefix of every file, and comes when that is cheap.
 That is when half of the open files have a part's bytes. The others are ended, so a seal never adds more files than parts. A table that is sorted by partition has one or two files open, and is sealed about as often as a flat output.
-Rows in no order among 24 partitions would need 60 MiB for a seal, and 24 writes, so many ranks do without. We did not time this. Ending every file at each wave was not built: it multiplies the files by the waves.
+Rows in no order among 24 partitions would need 60 MiB for a seal, and 24 writes, so many ranks do without. Ending every file at each wave was not built: it multiplies the files by the waves.
+
+Our first version sealed nothing on S3: an upload that does not expect seals sends each part when it is full, and so never holds enough for one. The first two open files now do.
+8M sorted rows in 11 partitions, on six workers at 24 Mbit/s, then had 33 seals for 6. Two deaths half way cost 6.5 s, where they had cost 8.7, but a clean run took 30.1 s for 28.4.
+These are single runs on a busy machine, so **no gain is shown.** With seals the dealer can tell a pace, and deals some last morsels: there were 20 to 27 files for 16.
 
 ## Values
 

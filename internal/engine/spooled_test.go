@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,21 +70,29 @@ func TestASpoolCountsAsFarAsItIsSealed(t *testing.T) {
 	}
 }
 
-// The planner is told of lives that are too short for a row group, and hears of only one recut of each rank in a round.
+// The planner is told of lives that are too short for a row group, and hears of only two recuts of each rank in a round.
 func TestARowGroupThatNoLifeCouldReadIsRecutInSeveralRounds(t *testing.T) {
-	scantest.Serve(t, func(string, *http.Request) {})
+	var fetched atomic.Int64 // of the file, since the last round of recutting
+	scantest.Serve(t, func(_ string, r *http.Request) {
+		var from, to int64
+		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &from, &to)
+		fetched.Add(to - from)
+	})
 	left, right := rowsOf(200_000, below(9000)), rowsOf(5000, unique)
 	left.groupBytes, left.shuffled = 64*mib, true
 	program := join.Program
 	program.Plan = func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
 		if s.Plan == nil || s.Plan.Label == "recut" {
 			s.Lifetime, s.LinkRate = 4*time.Second, 100_000
+			fetched.Store(0)
 		}
 		results, _ := lockstep.DecodeAll[plan.Result](s.Reports)
 		for rank, r := range results {
 			if len(r.Recut) > 0 {
-				slices.SortStableFunc(r.Recut, func(a, b listing.File) int { return cmp.Compare(a.Recuts[0].Start, b.Recuts[0].Start) })
-				s.Reports[rank] = lockstep.Encode(plan.Result{Recut: r.Recut[:1]})
+				slices.SortStableFunc(r.Recut, func(a, b listing.File) int {
+					return cmp.Or(a.Recuts[0].Leaf-b.Recuts[0].Leaf, cmp.Compare(a.Recuts[0].Start, b.Recuts[0].Start))
+				})
+				s.Reports[rank] = lockstep.Encode(plan.Result{Recut: r.Recut[:min(2, len(r.Recut))]})
 			}
 		}
 		next, err := join.Program.Plan(ctx, s)
@@ -93,13 +103,13 @@ func TestARowGroupThatNoLifeCouldReadIsRecutInSeveralRounds(t *testing.T) {
 		if err := json.Unmarshal(next.Common, &task); err != nil {
 			return nil, err
 		}
-		task.Takes = time.Hour
+		task.Takes, task.Sizes.Window = time.Hour, 64*kib
 		next.Common, err = json.Marshal(task)
 		return next, err
 	}
 	args, _ := json.Marshal(join.Args{Left: scantest.Bucket + left.write(t), Right: right.write(t), On: []string{"key"}, Plan: join.PlanLookup})
 	result := trial{left: left, right: right}.check(t, locksteptest.Run(t, program, locksteptest.Options{Ranks: 1, Args: args}))
-	if !strings.HasPrefix(labels(result), "recut recut recut") {
-		t.Errorf("the rounds were %q", labels(result))
+	if !strings.HasPrefix(labels(result), "recut recut") || fetched.Load() > 200*kib {
+		t.Errorf("the rounds were %q, and the last ones fetched %d bytes of the file", labels(result), fetched.Load())
 	}
 }
