@@ -20,7 +20,8 @@ Seals cannot show that the copy takes its bytes from the original.
 A round is wound up after a minute, so that a killed submitter loses no more. On 1,000 workers whose network is the limit, that cost 35 s of a job of 117, and 30 of 161: the network idles while the last parts go up, and what was read ahead is read again.
 We let a round that is nearly done run on (aa22dbe8), and took that back, since it breaks the promise. What remains:
 
-- If another round must follow anyway, the last third of the workers get half a seal's time. It was a quarter of the round, so 15 s. This has been tested only on paper.
+- If another round must follow anyway, the last third of the workers get half a seal's time. It was a quarter of the round, so 15 s. That holds on paper, and was not enough on 1,000 workers of which a quarter lost packets: after the wind-up the network stood still from 66 to 90 s.
+  We have no trace of that. The round still waits as before for owners whose rows or flags are not saved, and its build had taken 50 s. After the order to stop it waits for every checkpoint.
 - Bytes that were read ahead are still dropped, about 15 s of those 30. A cure would keep them by file and offset, since the next round cuts its waves anew.
 - Logging seals without ending the round would remove all of it, and would change promise 2's unit.
 
@@ -44,3 +45,12 @@ With five such jobs on four cores, waves took about as long as a life, and four 
 - The dealer goes through all ranks, and was called for each seal. Above 64 ranks it now rests 10 µs for each rank between two calls, so 10 ms among 1,000.
 - A seal's handle names all parts so far. Earlier handles are now slices of the last one, so the coordinator holds each part once.
 - A seal's note still lists all of its morsels if match flags are needed, at about 70 bytes each. By calculation that is 220 MB for 1,000 ranks with 80 seals each, and 5 MB for the main job's twelve. The dealer no longer keeps a second, decoded copy.
+
+## One fault at a time
+
+[The table of `bench/run faults`](../docs/benchmarks.md#what-a-fault-costs) has 29 medians of 30 below one run of 0.1.0. **Four links that become slow late are the exception:** 7.1 s against 6.1. In another run 0.1.0 took 8.7 there.
+Before the estimates above, three runs of that cell took 4.2, 5.2 and 6.5 s more than a clean one, which was then 1.2 s longer. So the job's time is about the same, and we have not traced it.
+
+Against the older table of 021c6009, which had four jobs at a time, early slow links and early deaths are about a second dearer. Before the first seal the dealer has no pace, so it deals only rows that nobody has, and askers find a slow owner by their own patience.
+In one run of the model, the worker on the slow link stopped 4 s after the others. Its order probably queued behind its own downloads, which we have not shown.
+The gauge knows of one slow link after a second or two. Telling the askers of so few is the next thing to try.
