@@ -146,6 +146,10 @@ A wave needs an answer from every rank and a build needs a piece from every rank
 
 **What the changes gained, by counts.** Second tries resent 16 MB a worker, where they had resent 89. Requests to second servers rose from 0.9 to 2.0 million, in a job that was 2.6 times as long.
 
+## Shortcuts again
+
+**The question, written before the machines were borrowed.** Do shortcuts hold on 1,000 workers, now that they give way to the grid? A tenth of the rows should show that, with 8 workers to a machine.
+
 ## What stands in the way
 
 | | The measurement |
