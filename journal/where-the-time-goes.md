@@ -5,6 +5,7 @@ what the hardware allows, with and without deaths, and against 0.1.0? Is the res
 gives each worker a sixty-fourth of its bytes.
 
 `bench/where REPORT` prints these tables. Workers divide their own time in `internal/spent`, and `bench/machines` samples each machine's `/proc` once a second.
+[Three of the runs](../bench/results/where-the-time-goes.json) are on file.
 
 ## The first table
 
@@ -143,6 +144,9 @@ Their hosts took 18% of their cores' time, and 62% of one machine's. In one look
 
 **Why the last were last: a slower machine.** All ten that were last to encode their rows were on the starved one, and eight of the last ten to build were on it or on one other. Typical requests were quick, and one in a hundred took 30 to 45 s.
 A wave needs an answer from every rank and a build needs a piece from every rank, so each of them meets that hundredth. Every worker's files had chunks on that machine too, of which the store keeps one copy, so a second try of a read fared no better.
+
+**0.1.0 took 350 s on the same machines, just afterwards. So we are at 1.22 of it, where the aim was 0.75.** That is one run each, and the hosts took 14% of the cores' time in its run. It was not verified, but had the same number of rows.
+It replaced 424 workers and wrote 606 GB, and still ended sooner. Its first round lasted 175 s, and four rounds in all did the rows. There was no time left for more turns, or for a run with injected deaths.
 
 **What the changes gained, by counts.** Second tries resent 16 MB a worker, where they had resent 89. Requests to second servers rose from 0.9 to 2.0 million, in a job that was 2.6 times as long.
 
