@@ -151,3 +151,22 @@ The digest leaves out names and estimates. Uses that read different columns, as 
 
 **Snappy.** A page of numbers is a literal of 1 to 3 bytes and a copy of the high bytes of an earlier number, over and over: 99% of the elements in those dictionaries.
 The kernel waited for two loads for each element, the tag and then its length from a table. It now has both tags in one word, and stores both as one blend.
+
+### On a quiet machine
+
+32 cores, 8 workers, and three turns each of 8aa6ff3f and a955303c, which also has gains in reading and in the lookup. Every answer was checked.
+
+| Ratio to DuckDB's CPU | Before | After | Goal |
+|---|---|---|---|
+| TPC-H at scale 10, geometric mean | 1.96, 1.96, 1.91 | 1.68, 1.65, 1.67 | 1.2 |
+| Its worst, query 16 | 3.50, 3.68, 3.54 | 3.31, 3.41, 3.35 | 2 |
+| `burden` | 3.82, 3.21, 3.31 | 2.79, 2.77, 2.73 | |
+
+**The goal is missed.** Queries 2, 4, 10, 11, 16, 18 and 22 are over 2. What stands in the way, the largest first:
+
+1. Starting a job: 14 processes at 23 ms each before `main` does anything, their TLS, and the lab's network. That is 0.85 CPU-seconds, and DuckDB needs about 1 for four of those seven. Less that, the mean would be 1.33.
+   Of a process's 23 ms, 4.5 hash the source and about 2.5 compile regular expressions. The rest is flat.
+2. Spare cores. The daily runs had all 8 workers on 4 cores, where query 13 took 7.1 s and `burden` 3.7. On 32 they take 10.5 and 7.6. We saw this only in the last run, and have not profiled it.
+   The likely cause is that each worker then makes several morsels at once, each with its own table of groups and its own buffers.
+3. Groups that are sent (10, 13, 16, 18). Each is hashed three times and copied four times into fresh memory, and its strings travel whole.
+4. Snappy and reading, about a fifth, which DuckDB pays too.
