@@ -5,7 +5,7 @@ what the hardware allows, with and without deaths, and against 0.1.0? Is the res
 gives each worker a sixty-fourth of its bytes.
 
 `bench/where REPORT` prints these tables. Workers divide their own time in `internal/spent`, and `bench/machines` samples each machine's `/proc` once a second.
-[Three of the runs](../bench/results/where-the-time-goes.json) are on file.
+[Five of the runs](../bench/results/where-the-time-goes.json) are on file.
 
 ## The first table
 
@@ -154,13 +154,22 @@ It replaced 424 workers and wrote 606 GB, and still ended sooner. Its first roun
 
 **The question, written before the machines were borrowed.** Do shortcuts hold on 1,000 workers, now that they give way to the grid? A tenth of the rows should show that, with 8 workers to a machine.
 
+They no longer collapse, but they gained nothing here. These are one verified run each of 600M x 90M rows at 0b890cb6, on 127 machines, most with 4 cores. Nobody was replaced.
+
+| | Plain TCP before, GB/s | Seconds | The median rank has built | A worker sent, MB | The workers' CPU, s |
+|---|--:|--:|--:|--:|--:|
+| Shortcuts | 8.0 | 54.8 | 17.6 | 21 | 5,243 |
+| The grid | 13.6 | 29.4 | 8.6 | 27 | 2,678 |
+
+Each took about four times its limit, and the network changed between them, so the seconds do not settle it. But with shortcuts the workers moved next to nothing from 8 to 18 s, and 43% of the exchange still took two hops.
+
 ## What stands in the way
 
 | | The measurement |
 |---|---|
 | **Rounds of a minute, when a job needs several.** Each ends with a wait for the last parts and drops what was read ahead, and the next begins with nothing under way | Reads were 426, 622 and 826 MB for 316 in jobs of 2, 2 and 6 rounds. From 66 to 90 s of the last job, the network stood still. Saving the seals in the log without stopping anybody would bound a submitter's loss as well, but a round would no longer be the unit that is saved |
 | **A machine that loses packets, but is not dead.** Its 16 workers stay owners and corners, and we do not know that they share a machine | The build took 15, 21 and 47 s in the three jobs |
-| **Two hops.** Shortcuts would save an eighth of the bytes | They collapsed in their one run. [They have since been changed](one-hop.md), and not run again |
+| **Two hops.** Shortcuts would save an eighth of the bytes | They collapsed at full size. [Since they were changed](one-hop.md) they hold at a tenth of it, with no gain |
 | **These machines.** They pass about 12,000 packets a second each, differ by a factor of two from hour to hour, and are the store too | No run here says what functions and S3 would do. [The model](the-model.md) is nearer to that |
 | **200,000 files** take a read for each footer before they take one for their rows | [88 s, where the store's limit demands 36](many-files.md). We did not run that again |
 
