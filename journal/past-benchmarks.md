@@ -19,6 +19,33 @@ output. CPU is the whole machine's busy time, so it includes the lab's routing; 
 left out. With hundreds of workers on 32 cores the CPU is the limit, which it would not be in production.
 Python 3 runs the benchmarks; Spark needs Java 17, and `mpi` needs Open MPI.
 
+## The model and the slice at 6525b85a
+
+Three runs in turns with 0.1.0. Shortcuts were then the default. The model's `flat` cost $1.64 and its `burst` $1.35, and 0.1.0's `2GiB` $0.65.
+
+| Side | Has | Seconds | 0.1.0 | Ratio | Output of a worker, MB |
+|---|---|---|---|--:|--:|
+| `flat` | Links of 625 Mbit/s | 11.8, 11.4, 11.7 | 15.2, 15.2, 14.6 | 0.77 | 326 |
+| `burst` | Lambda's burst of 300 MiB too | 8.8, 9.6, 9.5 | 10.0, 10.7, 8.7 | 0.95 | 322 |
+| `faults` | A silent death, and a link that falls to a tenth, both half way | 12.7, 12.8, 12.8 | 18.2, 17.3, 17.7 | 0.72 | 325 |
+
+The ranges of `burst` overlap, so it shows no gain. With 0.1.0 a worker writes 342 MB.
+Two sides were timed only at older commits: `2GiB`, with that memory's CPU, took 14.3 to 15.0 s at b812d21a, and `fast`, with links of 3,000 Mbit/s, took 9.8 s in one run of 0.1.0.
+
+The slice, and then its medians, with those of 0.1.0 in brackets:
+
+| Side | Seconds | 0.1.0 | Ratio |
+|---|---|---|--:|
+| `flat` | 10.2, 10.3, 9.8 | 11.2, 11.2, 11.4 | 0.91 |
+| `burst`: with Lambda's burst of 300 MiB | 8.7, 8.9, 7.9 | 9.3, 11.0, 9.7 | 0.90 |
+| `2GiB`: with that memory and its CPU | 10.8, 10.2, 10.4 | 12.8, 13.4, 11.9 | 0.81 |
+
+| Side | CPU of all workers, s | Output of a worker, MB | Peak memory of the largest worker, MB | Requests of a worker |
+|---|--:|--:|--:|--:|
+| `flat` | 93 (130) | 305 (368) | 686 (1,162) | 47 (37) |
+| `burst` | 90 (120) | 367 (369) | 961 (1,247) | 40 (39) |
+| `2GiB` | 89 (121) | 305 (368) | 662 (1,085) | 46 (36) |
+
 ## The slice, and what one fault costs
 
     bench/run --against COMMIT                        # or the path of a lockstep, where there is no git

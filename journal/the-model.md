@@ -120,7 +120,7 @@ The model's `flat`, `faults` and `2GiB` each take 0.81 of the time in the median
 
 ## 6525b85a against 0.1.0
 
-[The manual](../docs/benchmarks.md#the-model) has the runs. In each turn 0.1.0 ran first, and 48 GB of the fresh machine's memory had been touched before the first.
+[The past benchmarks](past-benchmarks.md#the-model-and-the-slice-at-6525b85a) have the runs. In each turn 0.1.0 ran first, and 48 GB of the fresh machine's memory had been touched before the first.
 
 | Figure | Goal | Median | |
 |---|--:|--:|---|
@@ -136,3 +136,22 @@ The model's `flat`, `faults` and `2GiB` each take 0.81 of the time in the median
 
 - **Further rounds were not all that held `burst` back.** It now has one round in every run, and its median is still 9.5 s. The cores were not full.
 - **Requests rose on the flat link:** from 34 to 38 a worker on the model, and from 37 to 47 on the slice.
+
+## 95214539 against 0.1.0
+
+[The manual](../docs/benchmarks.md#the-model) has the runs, which were made as those of 6525b85a. Shortcuts are [no longer the default](one-hop.md).
+
+| Figure | Goal | Median | |
+|---|--:|--:|---|
+| The model's `flat`, over 0.1.0 | 0.78 | 0.88, and 0.78 with shortcuts | **Missed** |
+| The model's `burst` | 0.65 | 0.84, and 0.76 with shortcuts | **Missed** |
+| Seconds that the model's faults add | 1.5 | 2.9, where 0.1.0 has 2.1 | **Missed** |
+| The slice's `flat`, over 0.1.0 | 0.78 | 0.88 | **Missed** |
+| The slice's `burst` | 0.62 | 0.90 | **Missed** |
+| The slice on 2 GiB, over 8 GiB | 1.05 | 1.04 | Met, but single turns had 0.92 to 1.21 |
+| A worker's output on the slice, MB | 305 | 305.5, and 305.0 with the burst | Within 0.5 MB |
+| The slice's CPU, over 0.1.0 | 0.6 | 0.75 | **Missed** |
+| The largest worker's peak memory, MB | 600 | 649, and 910 with the burst | **Missed** |
+
+- **The second hop costs 1.4 s on the flat link,** and 0.7 s with the burst. [The main job's seconds](the-main-jobs-seconds.md) has the rest, measured with shortcuts.
+- **The slice spends 3.4 to 4.2 s outside its round** on the flat link, as 0.1.0 does. The round itself takes 6.8 s for 8.4.
