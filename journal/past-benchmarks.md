@@ -46,6 +46,24 @@ The slice, and then its medians, with those of 0.1.0 in brackets:
 | `burst` | 90 (120) | 367 (369) | 961 (1,247) | 40 (39) |
 | `2GiB` | 89 (121) | 305 (368) | 662 (1,085) | 46 (36) |
 
+## Text at 76c4b276
+
+CPU seconds on four cores, before the library inflated in assembly. They are medians of three turns.
+
+| File | Reading | Stored | Lockstep | Rival | Ratio |
+|---|---|---|--:|--:|--:|
+| A CSV of 980 MB, against DuckDB | All 8 columns | Plain | 4.4 | 6.5 | 0.7 |
+| | | bgzip | 8.7 | 9.3 | 0.9 |
+| | | gzip | 12.7 | 10.0 | 1.3 |
+| 200,000 records of 1,000 samples with `GT`, against bcftools | The genotypes | Plain | 7.9 | 14.8 | 0.5 |
+| | | bgzip | 8.7 | 15.1 | 0.6 |
+| | Five fields of the sites | Plain | 0.8 | 0.4 | 1.9 |
+| | | bgzip | 1.6 | 0.7 | 2.3 |
+| 50,000 with `GT:AD:DP:GQ:PL` | The genotypes | Plain | 7.7 | 14.0 | 0.5 |
+| | | bgzip | 14.5 | 16.6 | 0.9 |
+| | Five fields of the sites | Plain | 0.6 | 0.4 | 1.6 |
+| | | bgzip | 7.1 | 2.7 | 2.7 |
+
 ## The slice, and what one fault costs
 
     bench/run --against COMMIT                        # or the path of a lockstep, where there is no git

@@ -104,7 +104,7 @@ A row of totals or of units is read as data, as DuckDB does. So is `1.250` with 
 
 [The figures](../docs/benchmarks.md#text) meet the goal for CSV, 1.5 times DuckDB's CPU, and that for a VCF's genotypes, which is bcftools'. Two goals are missed.
 
-- **A VCF's sites take a little more than bcftools' CPU in bgzip, and up to twice as much in a plain file.** The gap is what any job takes to start, about 0.35 s: eight processes, of which six are the lab and its services.
+- **A VCF's sites take 1.2 to 1.5 times bcftools' CPU in bgzip, and 1.5 to 1.8 times in a plain file.** The gap is what any job takes to start, about 0.35 s: eight processes, of which six are the lab and its services.
   Its profile is flat. Hashing the source, compiling regular expressions and TLS have 7% each, and the rest is page faults and system calls. Of the work itself, 62% is the library's kernel in bgzip, and in a plain file half is the kernel's copy, which bcftools pays too.
 - **Eight workers are 7.0 times as fast as one, not 8.** An eighth of the one's time is 4.5 s. The rest is starting, planning, and for a CSV about 1 MB that each worker reads beyond its range.
   At first a file with no ETag was checked by reading 64 KiB of it again after every 256 KiB, which made the download a quarter larger.

@@ -145,7 +145,7 @@ The model's `flat`, `faults` and `2GiB` each take 0.81 of the time in the median
 |---|--:|--:|---|
 | The model's `flat`, over 0.1.0 | 0.78 | 0.88, and 0.78 with shortcuts | **Missed** |
 | The model's `burst` | 0.65 | 0.84, and 0.76 with shortcuts | **Missed** |
-| Seconds that the model's faults add | 1.5 | 2.9, where 0.1.0 has 2.1 | **Missed** |
+| Seconds that the model's faults add | 1.5 | 2.9, where 0.1.0 has 2.1. With shortcuts, 0.5 | **Missed** |
 | The slice's `flat`, over 0.1.0 | 0.78 | 0.88 | **Missed** |
 | The slice's `burst` | 0.62 | 0.90 | **Missed** |
 | The slice on 2 GiB, over 8 GiB | 1.05 | 1.04 | Met, but single turns had 0.92 to 1.21 |
@@ -154,4 +154,5 @@ The model's `flat`, `faults` and `2GiB` each take 0.81 of the time in the median
 | The largest worker's peak memory, MB | 600 | 649, and 910 with the burst | **Missed** |
 
 - **The second hop costs 1.4 s on the flat link,** and 0.7 s with the burst. [The main job's seconds](the-main-jobs-seconds.md) has the rest, measured with shortcuts.
+- **On the grid, the faults cost far more than with shortcuts.** We guess that the dead and the slow worker also hold up what they forward, but did not trace it. The grid's runs had the busier host, too.
 - **The slice spends 3.4 to 4.2 s outside its round** on the flat link, as 0.1.0 does. The round itself takes 6.8 s for 8.4.
