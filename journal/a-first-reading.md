@@ -45,3 +45,5 @@ At 9904c374 a model that had not seen the code read only [architecture.md](../do
 | A store | A package with `contract.Store`, a case in `Open`, and a search for `s3://` | **The right places, but not all.** Eight files ask `store.IsDirectory` and take anything else for a bucket. `contract.Absolute` knows the schemes, and `bucket.go` has faster reads for S3 alone |
 
 The page now says so. It had also left out a program's `Deal`. A third format or a third kind of store should begin by replacing those tests with an interface.
+
+A second model then read the mended page in the same way. It found the right packages for all four, but the searches that the page gave for a binary format and for a store were too narrow. They are wider now.
