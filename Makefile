@@ -50,12 +50,12 @@ lint-python: $(VENV)/pytest
 	cd python && $(VENV)/mypy --cache-dir $(VENV)/../mypy
 
 install-python: $(VENV)/pytest $(VENV)/versitygw
-	$(VENV)/pip install -q --force-reinstall --no-deps ./python
+	$(VENV)/pip install -q --force-reinstall --no-deps --no-build-isolation ./python
 
 # uv fetches the tests' libraries several times as fast. Without their bytecode, every worker of
 # every test would compile them again wherever PYTHONDONTWRITEBYTECODE is set.
-$(VENV)/pytest: python/requirements-test.txt | $(VENV)/pip
-	$(VENV)/pip install -q uv
+$(VENV)/pytest: python/requirements-test.txt python/constraints-test.txt | $(VENV)/pip
+	$(VENV)/pip install -q -c python/constraints-test.txt uv
 	$(VENV)/uv pip install -q --compile-bytecode --python $(VENV)/python -r $<
 	touch $@
 

@@ -23,7 +23,9 @@ func TestAPythonProgramRunsUnderTheEmulatorWithItsRequirements(t *testing.T) {
 	program, bare, client := dir+"/mine/alleles.py", dir+"/bare/bin/python", dir+"/client"
 	check(t, os.CopyFS(dir+"/mine", os.DirFS("../../examples/alleles")))
 	run(t, pip, "-m", "venv", "--without-pip", dir+"/bare")
-	run(t, pip, "-m", "pip", "install", "--target", client, "awslambdaric==4.2.3")
+	versions, err := filepath.Abs("../../python/constraints-test.txt")
+	check(t, err)
+	run(t, pip, "-m", "pip", "install", "--constraint", versions, "--target", client, "awslambdaric")
 	printed, err := exec.Command(bare, "-c", "import sys; print(*sys.version_info[:2], sep='.')").Output()
 	check(t, err)
 	// This machine's Python stands in for the runtime's, and may be older than any that deploy takes. So pip fetches the wheels for it.
@@ -34,7 +36,7 @@ func TestAPythonProgramRunsUnderTheEmulatorWithItsRequirements(t *testing.T) {
 
 	p, setting := newPlatform(t)
 	env := append(s3server.Env(server.Endpoint), setting)
-	command.Succeed(t, append(slices.Clone(env), "LOCKSTEP_PYTHON="+dir+"/python"), "deploy", program, "--lambda", "function",
+	command.Succeed(t, append(slices.Clone(env), "LOCKSTEP_PYTHON="+dir+"/python", "PIP_CONSTRAINT="+versions), "deploy", program, "--lambda", "function",
 		"--zip", bucket+"/code.zip", "--arch", runtime.GOARCH, "--python-version", version)
 	code := <-p.code
 	if code.S3Bucket != s3server.Bucket || p.configuration.Runtime != "python"+version {
