@@ -3,8 +3,11 @@ package columnartest
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/parquet-go/parquet-go/deprecated"
@@ -23,11 +26,16 @@ func Check(t testing.TB, err error) {
 	}
 }
 
-// Seeded returns a generator whose seed is in the test's log.
+// generators counts those that each test has been given, by its name.
+var generators sync.Map
+
+// Seeded returns a generator that depends only on the test's name and on how many it has had.
+// So one run always draws the same, and -count draws anew each time.
 func Seeded(t testing.TB) *rand.Rand {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	return rand.New(rand.NewPCG(seed, 0))
+	had, _ := generators.LoadOrStore(t.Name(), new(atomic.Uint64))
+	name, number := uint64(crc32.ChecksumIEEE([]byte(t.Name()))), had.(*atomic.Uint64).Add(1)
+	t.Log("generator", number)
+	return rand.New(rand.NewPCG(name, number))
 }
 
 // SpellSlot appends one slot to a row, as Spell does.
