@@ -170,9 +170,7 @@ func (sc scenario) play(t *testing.T, name string, data *trial.Data) {
 	} else {
 		sc.script(s)
 	}
-	if injected := trial.Distinct(s.injections()); injected < len(sc.faults) {
-		t.Errorf("only %d of the %d faults were injected", injected, len(sc.faults))
-	}
+	requireInjected(t, sc.faults, s.events())
 }
 
 func (s *harness) check(err error) {

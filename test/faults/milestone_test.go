@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"lockstep/test/promises"
-	"lockstep/test/trial"
 )
 
 // In a milestoneStory workers die once every rank has saved some state in mid-round. The round cannot end until so many successors have come.
@@ -78,9 +77,7 @@ func TestAProgramsReplacementsBeginAtItsMilestone(t *testing.T) {
 			if m.replay && count(events, "began", "replay") == 0 {
 				t.Error("no rank replayed")
 			}
-			if injected := trial.Distinct(trial.Injections(events)); injected < len(m.faults) {
-				t.Errorf("only %d of the %d faults were injected", injected, len(m.faults))
-			}
+			requireInjected(t, m.faults, events)
 		})
 	}
 }

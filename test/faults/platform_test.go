@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
+	"lockstep/internal/limits"
 	"lockstep/test/command"
 	"lockstep/test/promises"
 )
@@ -65,17 +67,55 @@ func goOnWithoutTheFrozen(s *harness) {
 // requireClosed requires that the job has done without each rank whose worker was frozen, and without no other.
 func (s *harness) requireClosed() {
 	s.Helper()
-	frozen, closed := map[int]bool{}, map[int]bool{}
-	for _, e := range s.events() {
-		switch e.Kind {
-		case "fault":
+	if frozen, closed := frozenAndClosed(s.events(), slices.Contains(s.flags, "--cloud")); !maps.Equal(frozen, closed) {
+		s.Errorf("frozen to the end: %v; closed: %v", frozen, closed)
+	}
+}
+
+// usualStart is how long a job waits for its next worker. The model of AWS draws one cold start in fifty that is longer.
+const usualStart = time.Duration(limits.UsualStart * float64(time.Second))
+
+// frozenAndClosed returns those ranks. With cold starts it leaves out the rounds that were rightly saved
+// without a rank, since its first worker had yet to come, and had taken longer than is usual.
+func frozenAndClosed(events []promises.Event, coldStarts bool) (frozen, closed map[int]bool) {
+	frozen, closed = map[int]bool{}, map[int]bool{}
+	launched, came := map[int]time.Time{}, map[int]bool{}
+	for _, e := range events {
+		since, wasLaunched := launched[e.Rank]
+		switch {
+		case e.Kind == "launched" && !wasLaunched:
+			launched[e.Rank] = e.Time
+		case e.Kind == "admitted":
+			came[e.Rank] = true
+		case e.Kind == "fault":
 			frozen[e.Rank] = e.Reason == "freeze"
-		case "closed":
-			closed[e.Rank] = true
+		case e.Kind == "closed":
+			if isStarting := wasLaunched && !came[e.Rank] && e.Time.Sub(since) > usualStart; !coldStarts || !isStarting {
+				closed[e.Rank] = true
+			}
 		}
 	}
-	if !maps.Equal(frozen, closed) {
-		s.Errorf("frozen to the end: %v; closed: %v", frozen, closed)
+	return frozen, closed
+}
+
+func TestOnlyASlowColdStartExcusesAClosedRank(t *testing.T) {
+	at := func(milliseconds int64, kind string) promises.Event {
+		return promises.Event{Time: time.UnixMilli(milliseconds), Kind: kind, Holder: promises.Holder{Rank: 5}}
+	}
+	slowStart := []promises.Event{at(0, "launched"), at(3100, "closed"), at(3800, "admitted")}
+	for name, c := range map[string]struct {
+		events              []promises.Event
+		coldStarts, excused bool
+	}{
+		"a slow start":             {slowStart, true, true},
+		"no cold starts":           {slowStart, false, false},
+		"closed once it has come":  {append(slices.Clone(slowStart), at(5000, "closed")), true, false},
+		"not given the usual time": {[]promises.Event{at(0, "launched"), at(1900, "closed")}, true, false},
+		"never launched":           {slowStart[1:], true, false},
+	} {
+		if _, closed := frozenAndClosed(c.events, c.coldStarts); closed[5] == c.excused {
+			t.Errorf("%s: closed: %v", name, closed)
+		}
 	}
 }
 

@@ -51,9 +51,7 @@ func TestEveryCollectiveSurvivesFaults(t *testing.T) {
 			if different := len(slices.Compact(slices.Sorted(slices.Values(right)))); len(right) != ranks*rounds || different != rounds {
 				t.Errorf("%d results were right, of %d collectives", len(right), different)
 			}
-			if injected := trial.Distinct(trial.Injections(events)); injected < len(s.faults) {
-				t.Errorf("only %d of the %d faults were injected", injected, len(s.faults))
-			}
+			requireInjected(t, s.faults, events)
 		})
 	}
 }

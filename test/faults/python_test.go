@@ -6,7 +6,6 @@ import (
 
 	"lockstep/test/command"
 	"lockstep/test/duck"
-	"lockstep/test/trial"
 )
 
 func TestThePythonExampleEqualsDuckDBWhileWorkersAndTheCoordinatorAreKilled(t *testing.T) {
@@ -51,8 +50,6 @@ func TestEveryPythonCollectiveSurvivesFaults(t *testing.T) {
 // runPython runs a program, requires that every fault is injected, judges the record, and returns the output.
 func runPython(t *testing.T, program string, flags []string, faults ...string) (out string) {
 	out, events := runAndJudge(t, []string{"LOCKSTEP_PYTHON=" + command.Python(t)}, faults, program, flags...)
-	if injected := trial.Distinct(trial.Injections(events)); injected < len(faults) {
-		t.Errorf("only %d of the %d faults were injected", injected, len(faults))
-	}
+	requireInjected(t, faults, events)
 	return out
 }

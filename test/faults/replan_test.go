@@ -14,17 +14,17 @@ import (
 // any round may then be planned again, so they aim at no fixed round or attempt number.
 
 // outputKey matches a rank's first output file of an attempt.
-var outputKey = regexp.MustCompile(`part-(?:at\d+-)?(\d+)-(\d+)-0-(\d+-)?[0-9a-f]{16}\.`)
+var outputKey = regexp.MustCompile(`part-(?:at\d+-)?\d+-(\d+)-0-(\d+-)?[0-9a-f]{16}\.`)
 
 // outputFile is what an output file's name says.
-type outputFile struct{ rank, round, attempt string }
+type outputFile struct{ round, attempt string }
 
 func outputOf(r s3proxy.Record) (outputFile, bool) {
 	m := outputKey.FindStringSubmatch(r.Key)
 	if m == nil {
 		return outputFile{}, false
 	}
-	return outputFile{m[1], m[2], m[3]}, true
+	return outputFile{m[1], m[2]}, true
 }
 
 // firstValue remembers the first value that it is shown.
@@ -39,8 +39,8 @@ func (f *firstValue) is(value string) bool {
 	return f.value == value
 }
 
-// secondProbeStall holds the uploads of the second probe round's first attempt until
-// release is closed, so that no worker lives to finish it.
+// secondProbeStall holds the uploads from the second probe round on, until the job has made another attempt, so that no worker lives to
+// finish. One round would not do: if it opens late in the workers' lives, their deaths prove nothing, and it may be saved without rows.
 type secondProbeStall struct {
 	release             chan struct{}
 	firstRound, attempt firstValue
@@ -48,7 +48,7 @@ type secondProbeStall struct {
 
 func (p *secondProbeStall) rule(r s3proxy.Record) s3proxy.Fault {
 	f, ok := outputOf(r)
-	if ok && r.Op == "part" && !p.firstRound.is(f.round) && p.attempt.is(f.round+"."+f.attempt) {
+	if ok && r.Op == "part" && !p.firstRound.is(f.round) && p.attempt.is(f.attempt) {
 		<-p.release
 	}
 	return s3proxy.None
@@ -70,14 +70,13 @@ func outlastARound(s *harness) {
 	s.requireReplans(1)
 }
 
-// rollBackOverAReplan also loses rank 3's file of the first probe round, once.
+// rollBackOverAReplan also loses one file of the first probe round.
 func rollBackOverAReplan(s *harness) {
 	stall := &secondProbeStall{release: make(chan struct{})}
 	defer close(stall.release)
 	var lost firstValue
 	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		f, _ := outputOf(r)
-		if r.Op == "complete" && f.rank == "00003" && stall.firstRound.is(f.round) && lost.is(r.Key) {
+		if f, ok := outputOf(r); ok && r.Op == "complete" && stall.firstRound.is(f.round) && lost.is(r.Key) {
 			s.LoseUpload(r)
 		}
 		return stall.rule(r)

@@ -29,6 +29,25 @@ func TestARankIsClosedIfNoSuccessorComesSoon(t *testing.T) {
 	}
 }
 
+func TestARankIsClosedIfItsFirstWorkerIsSlowToStartAndWorksOnceThatComes(t *testing.T) {
+	s, conns := newEmptyHarness(t, 3).needing(1), []Conn{1, 2}
+	s.arrive(1, 0)
+	s.pass(time.Second, conns[:1], nil)
+	s.arrive(2, 1)
+	s.finish(conns...)
+	s.Actions = nil
+	s.pass(startGrace, conns, nil)
+	s.expect("")
+	s.pass(TickInterval, conns, nil)
+	if s.saving == nil || !s.saving.Checkpoints[2].Closed {
+		t.Fatalf("%v after the last worker came, the save is %+v", startGrace+TickInterval, s.saving)
+	}
+	s.save()
+	s.Actions = nil
+	s.arrive(3, 2)
+	s.expect("start 2.0 on 3")
+}
+
 func TestNoRankIsClosedUnlessEnoughHaveFinished(t *testing.T) {
 	for _, least := range []int{0, 3} {
 		s := newHarness(t, 3).needing(least)
