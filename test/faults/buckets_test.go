@@ -13,6 +13,7 @@ import (
 
 	"lockstep/test/promises"
 	"lockstep/test/s3proxy"
+	"lockstep/test/trial"
 )
 
 // bucketFaults play the milestone stories with a lookup, whose ranks save their buckets in mid-round.
@@ -97,7 +98,9 @@ func (m milestoneStory) play(s *harness, j leftoverJob) {
 	for range m.successors {
 		s.await(r, "began", j.round())
 	}
-	s.check(r.Until(func() bool { return m.damage == "" || count("redone", "") > 0 }))
+	s.check(r.Until(func() bool {
+		return trial.Distinct(s.injections()) >= len(m.faults) && (m.damage == "" || count("redone", "") > 0)
+	}))
 	releaseAll()
 
 	result := s.succeed(r)

@@ -9,9 +9,10 @@ import (
 	"testing"
 
 	"lockstep/test/promises"
+	"lockstep/test/trial"
 )
 
-// In a milestoneStory workers die once every rank has saved some state in mid-round. The round cannot end until so many successors have come.
+// In a milestoneStory workers die once every rank has saved some state in mid-round. The round cannot end until all faults are injected, and so many successors have come.
 type milestoneStory struct {
 	faults, flags []string
 	successors    int
@@ -60,7 +61,9 @@ func TestAProgramsReplacementsBeginAtItsMilestone(t *testing.T) {
 			count := func(events []promises.Event, kind, reason string) int {
 				return len(slices.DeleteFunc(slices.Clone(events), func(e promises.Event) bool { return e.Kind != kind || !strings.Contains(e.Reason, reason) }))
 			}
-			all := onceSeen(t, dir, "resumed", func(events []promises.Event) bool { return count(events, "resumed", "") >= m.successors })
+			all := onceSeen(t, dir, "resumed", func(events []promises.Event) bool {
+				return count(events, "resumed", "") >= m.successors && trial.Distinct(trial.Injections(events)) >= len(m.faults)
+			})
 			rank1 := all
 			if m.replay {
 				rank1 = onceSeen(t, dir, "passed", func(events []promises.Event) bool { return count(events, "passed", "") >= workers })

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"math"
 	"syscall"
 	"time"
 
@@ -16,9 +17,13 @@ const (
 )
 
 var workerFaults = map[string]scenario{
-	"nothing-goes-wrong": {s3: true, calm: true, script: func(s *harness) {
-		s.succeed(s.start())
-		if n := s.count(func(e promises.Event) bool { return e.Kind == "restored" }); n > 0 {
+	"nothing-goes-wrong": {s3: true, calm: true, needsCores: true, script: func(s *harness) {
+		// If the machine holds a worker up for half a second, others rightly read its buckets to answer for it.
+		heldUpIn := math.MaxInt
+		for _, c := range s.succeed(s.start()).Notes.SecondCopies.Work {
+			heldUpIn = min(heldUpIn, c.Round)
+		}
+		if n := s.count(func(e promises.Event) bool { return e.Kind == "restored" && e.Round < heldUpIn }); n > 0 {
 			s.Errorf("a clean run read %d checkpoints back", n)
 		}
 		verdict, err := s.Judge()
