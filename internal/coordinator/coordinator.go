@@ -71,7 +71,7 @@ type Coordinator struct {
 
 // Run starts the job, resumes it or finds it finished, and returns its report.
 // It returns ErrFenced or ErrResigned instead if the job goes on without it, and
-// ErrOver if it is a standby that hears of a stop and does not end the job itself.
+// ErrOver if it is a standby that hears of a stop and does not end the job itself, or that finds the job gone.
 func (c *Coordinator) Run(ctx context.Context) (*report.Report, error) {
 	defer c.Listener.Close()
 	defer c.tunnels.close()
@@ -120,6 +120,8 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	case c.Config.Succeeds != 0 && control.MayPass(err) && ctx.Err() == nil:
 		return nil, ErrResigned // A standby stands by again.
+	case c.Config.Succeeds != 0 && err != nil && c.isUnclaimed(ctx):
+		return nil, ErrOver // as Standby would have said a moment later
 	case err != nil:
 		return c.announceEnd(&joblog.History{}, (&joblog.History{}).Report(), err), nil
 	case found.Published:
@@ -166,6 +168,15 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	}
 	stopAnnouncing()
 	return c.announceEnd(log, r, err), nil
+}
+
+// isUnclaimed reports whether the job's location has been emptied or moved away.
+func (c *Coordinator) isUnclaimed(ctx context.Context) bool {
+	out, err := c.Config.open(ctx)
+	if err == nil {
+		_, err = location.ReadOwner(ctx, out)
+	}
+	return errors.Is(err, store.ErrNotFound)
 }
 
 // regains reports whether a job that has dismissed its workers gets its location back, as it does if the later job is refused.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
+	"lockstep/internal/report/event"
 	"lockstep/store"
 )
 
@@ -52,6 +54,22 @@ func TestAStandbyTakesOverWhereItHasStoodBy(t *testing.T) {
 		if config := it.Must(Standby(t.Context(), watched, 0, g.Authority)); config.Out != want {
 			t.Errorf("it watched %s, and takes over in %s", watched, config.Out)
 		}
+	}
+}
+
+func TestAStandbyHasNotFailedIfItsJobIsMovedAwayAsItSetsOut(t *testing.T) {
+	t.Parallel()
+	g := abandonedJob(t)
+	config := it.Must(Standby(t.Context(), g.out, 0, g.Authority))
+	if err := os.Rename(g.out, t.TempDir()+"/delivered"); err != nil {
+		t.Fatal(err)
+	}
+	c := &Coordinator{Config: config, Authority: g.Authority, Listener: it.Must(net.Listen("tcp4", it.AnyPort)), Events: event.NewRecorder(io.Discard, "standby")}
+	if r, err := c.Run(t.Context()); !errors.Is(err, ErrOver) {
+		t.Errorf("it has ended with %+v, %v", r, err)
+	}
+	if left, err := os.ReadDir(g.out); !os.IsNotExist(err) {
+		t.Errorf("it has left %v", left)
 	}
 }
 
