@@ -25,6 +25,7 @@ var routeMutants = []mutant{
 	{5, "routes: turn to a slow store at once", "internal/net/mesh/node.go", "store.RoundTrip / 2", "0", "./internal/net/mesh -run LateRoute"},
 	{5, "routes: dial a shortcut for ever", shortcuts, "e.seconds >= shortcutSeconds", "false", hybrid},
 	{5, "routes: dial a failed shortcut at its next address", shortcuts, "case p.noShortcut || ", "case ", hybrid},
+	{5, "routes: punch shortcuts while the link has room", shortcuts, " && g.isFull()", "", hybrid},
 	{5, "routes: use shortcuts while they die", shortcuts, " && !fw.routes.shunsShortcuts()", "", hybrid},
 	{5, "routes: ask about every open call", "internal/exchange/caller.go", "c.now >= c.quietUntil", "true", "./internal/exchange"},
 	{5, "routes: make second copies in congestion", "internal/engine/ask/late.go", "a.doublings < mostDoublings", "false", "./internal/engine/ask"},

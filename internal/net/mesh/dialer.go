@@ -29,6 +29,7 @@ type dialer struct {
 	sprays  int      // under way
 	pacer   *pacer
 	helpers *helperSet
+	gate    *shortcutGate
 }
 
 // effort is the state of dialling one peer, at its current address.

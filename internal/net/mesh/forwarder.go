@@ -35,6 +35,7 @@ type forwarder struct {
 	corner     *corner
 	delays     *delayMeter
 	overflow   *overflow
+	gate       *shortcutGate
 	traffic    traffic
 	absent     []wire.Rank // as Mesh.Avoid was last told
 }

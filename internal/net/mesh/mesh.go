@@ -18,6 +18,7 @@
 //	schedule    when each neighbour's next step is due
 //	transport   sockets, TLS and frames
 //	port        the local port, and connections that come to it
+//	gate        when shortcuts may be punched
 //	dialer      gets direct links, as package punch says
 //	monitor     finds dead links, as package heal says
 //	prober      measures this worker's own network, when the coordinator asks
@@ -61,6 +62,8 @@ type Config struct {
 	// Store may be nil. LinkRate is the bytes a second of a worker's link, or zero if that is not known.
 	Store    *Store
 	LinkRate int64
+	// OtherBytes, unless it is nil, returns how many have come and gone over that link besides the mesh's. It must not block.
+	OtherBytes func() [2]int64
 
 	// Deliver is given each frame for this rank, with a payload from wire.Buffer
 	// that is now the callee's. It must not block.

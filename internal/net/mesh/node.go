@@ -64,6 +64,8 @@ func newNode(config Config, client *rendezvous.Client) (*node, error) {
 		dialer: n.dialer, paths: n.paths, tunnels: n.tunnels, requireDirect: config.RequireDirect,
 	}
 	n.forwarder = newForwarder(c, r, n.routes, n.links, n.fence, config)
+	gate := &shortcutGate{clock: c, roster: r, routes: n.routes, schedule: n.schedule, carried: n.carried, rate: float64(config.LinkRate)}
+	gate.timer, n.dialer.gate, n.forwarder.gate = newTimer(gate.look), gate, gate
 	n.overflow = n.forwarder.overflow
 	n.overflow.isStranded, n.overflow.changed = n.ladder.isStranded, n.retryAll
 	if store := n.overflow.store; store != nil {
@@ -84,12 +86,20 @@ func newNode(config Config, client *rendezvous.Client) (*node, error) {
 // timers returns those of all the parts, in the order in which they run.
 func (n *node) timers() []*timer {
 	return []*timer{
-		n.dialer.helpers.timer, n.schedule.timer,
+		n.dialer.helpers.timer, n.dialer.gate.timer, n.schedule.timer,
 		n.monitor.checkTimer, n.port.timer, n.tunnels.timer, n.monitor.reviewTimer, n.monitor.pingTimer, n.prober.timer,
 		// After the others, so that a worker short of CPU reports nothing that it has yet to try.
 		n.overflow.timer, n.reportTimer,
 		n.forwarder.delays.timer, n.forwarder.lossTimer, n.forwarder.parkTimer, n.forwarder.corner.timer, n.dialer.pacer.timer,
 	}
+}
+
+// carried returns all bytes that have come and gone over the worker's link.
+func (n *node) carried() (bytes [2]int64) {
+	if n.config.OtherBytes != nil {
+		bytes = n.config.OtherBytes()
+	}
+	return [2]int64{bytes[0] + n.links.arrivals.arrived.Load(), bytes[1] + n.links.arrivals.left.Load()}
 }
 
 func (n *node) shutDown() {

@@ -16,6 +16,11 @@ import (
 	"lockstep/internal/proto/wire"
 )
 
+// wantShortcut does to a rank what a call or a reply would, but sends nothing.
+func wantShortcut(from, to *rank) {
+	askLoop(from.inbox, func() *link { return from.forwarder.shortcut(&routedFrame{Frame: request(from, to)}) }, nil)
+}
+
 func TestCallsTakeAShortcutAndTheGridWhenThatBreaks(t *testing.T) {
 	t.Parallel()
 	j := newJob(t, 9)
@@ -25,6 +30,7 @@ func TestCallsTakeAShortcutAndTheGridWhenThatBreaks(t *testing.T) {
 	call := routedFrame{Frame: request(from, to)}
 	call.Payload = make([]byte, 100)
 	shortcut := func() *link { return from.forwarder.shortcut(&call) }
+	wantShortcut(to, from)
 	for deadline := time.Now().Add(it.Timeout); askLoop(from.inbox, shortcut, nil) == nil; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("no shortcut has come")
@@ -63,6 +69,7 @@ func TestShortcutsWaitUntilTheGridIsComplete(t *testing.T) {
 		}
 	}
 	from, call := j.ranks[0], routedFrame{Frame: request(j.ranks[0], j.ranks[8])}
+	wantShortcut(j.ranks[8], from)
 	hasShortcut := func() bool {
 		return askLoop(from.inbox, func() *link { return from.forwarder.shortcut(&call) }, nil) != nil
 	}
@@ -94,7 +101,7 @@ func hybridNode(t *testing.T) (n *node, register func(p *peer)) {
 		n.onEntry(rendezvous.Entry{Peer: wire.Peer{Rank: p.Rank, Incarnation: 1}, Version: p.version + 1, Address: address})
 	}
 	register(n.roster.self)
-	n.routes.wasComplete = true
+	n.routes.wasComplete, n.dialer.gate.reach = true, ranks
 	return n, register
 }
 
@@ -111,6 +118,63 @@ func TestAShortcutThatIsSlowToComeIsGivenUpForGood(t *testing.T) {
 	}
 	if first, afterAMove := dialsFor(), dialsFor(); first == 0 || first > (shortcutSeconds+1)*time.Second || afterAMove > 0 {
 		t.Errorf("it is dialled for %v, and at a new address for %v", first, afterAMove)
+	}
+}
+
+func TestShortcutsArePunchedOnlyWhileTheLinkIsFull(t *testing.T) {
+	const rate = 1e6
+	n, register := hybridNode(t)
+	g, p := n.dialer.gate, n.roster.peers[16]
+	var stored [2]int64
+	g.reach, g.rate, n.config.OtherBytes = 0, rate, func() [2]int64 { return stored }
+	// dialled has the link carry some shares of its rate for a second, and returns how many shortcuts are being dialled.
+	dialled := func(coming, going float64) int {
+		for range time.Second / lookGap {
+			n.now += lookGap
+			stored[0], stored[1] = stored[0]+int64(coming*rate*lookGap.Seconds()), stored[1]+int64(going*rate*lookGap.Seconds())
+			if n.now >= g.timer.due {
+				g.timer.due = never
+				g.timer.run()
+			}
+			n.schedule.forEachDue([]*peer{p}, n.dialer.advanceShortcut)
+		}
+		return len(n.links.sockets)
+	}
+	register(p)
+	if sockets := dialled(1, 1); sockets > 0 {
+		t.Errorf("%d are dialled although there is no call", sockets)
+	}
+	n.forwarder.shortcut(&routedFrame{Frame: wire.Frame{Kind: wire.Request, To: p.Peer}})
+	if sockets := dialled(0.6, 0.6); sockets > 0 {
+		t.Errorf("%d are dialled although the link has room", sockets)
+	}
+	if sockets := dialled(0, 0.9); sockets != 1 {
+		t.Errorf("%d are dialled on a full uplink", sockets)
+	}
+}
+
+func TestPunchingPausesWhenTheRowsStop(t *testing.T) {
+	c, r := new(clock), newRoster(&identity.Credential{}, route.NewTopology(1000, true))
+	var carried int64
+	g := &shortcutGate{clock: c, roster: r, routes: &routeTable{wasComplete: true}, timer: newTimer(nil), rate: 1000}
+	g.carried = func() [2]int64 { return [2]int64{carried} }
+	widens := func(looks int, bytes int64) bool {
+		reach := g.reach
+		for range looks {
+			c.now, carried = c.now+lookGap, carried+bytes
+			g.look()
+		}
+		return g.reach > reach
+	}
+	full := int64(g.rate * lookGap.Seconds())
+	if !widens(2*fullLooks, full) {
+		t.Error("it does not begin")
+	}
+	if widens(1, 0); widens(100, 0) || widens(1, full) {
+		t.Error("it goes on while no rows move")
+	}
+	if !widens(fullLooks, full) {
+		t.Error("it does not go on when they move again")
 	}
 }
 
