@@ -150,32 +150,6 @@ func TestWhoWasLateIsNotWaitedForUntilItAnswersAgain(t *testing.T) {
 	})
 }
 
-func TestWhoWinsLateStaysInDoubtIfTheRequestsRecur(t *testing.T) {
-	for _, recurs := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			a := New(&network{takes: make([]time.Duration, 2)})
-			ask := func(takes ...time.Duration) time.Duration {
-				g, began := a.Group("work", 1), time.Now()
-				g.Recurs = recurs
-				g.Answered(g.Request())
-				if _, err := First(t.Context(), g, Each(slices.Values([]int{0, 1}), func(ctx context.Context, rank int) ([]byte, error) {
-					return (&network{takes: takes}).Call(ctx, lockstep.Rank(rank), nil)
-				})); err != nil {
-					t.Error(err)
-				}
-				return time.Since(began)
-			}
-			ask(2*Patience, never) // The second server is still loading.
-			if took := ask(2*Patience, tick); (took < Patience) != recurs {
-				t.Errorf("with Recurs %v, the second time took %v", recurs, took)
-			}
-			if ask(tick, never); a.Late(0) {
-				t.Errorf("with Recurs %v, a quick answer does not end the doubt", recurs)
-			}
-		})
-	}
-}
-
 func TestWaitsForPagesAddUpAndTheTimeBetweenThemDoesNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{takes: []time.Duration{Patience * 3 / 10, time.Millisecond}}

@@ -36,9 +36,6 @@ type Group struct {
 	Effort time.Duration
 	// Grace is added to the wait for a rank that is not in doubt. It is set before the first request is made.
 	Grace time.Duration
-	// Recurs says that an earlier group has asked the same of the same ranks, so that none is late for having to prepare.
-	// One of the last few that has outlasted the patience then stays in doubt, even if it wins. It is set before the first request is made.
-	Recurs bool
 
 	asker    *Asker
 	work     string

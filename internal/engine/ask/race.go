@@ -229,9 +229,7 @@ func (q *Request) answeredBy(n int, others []int) {
 			a.findLate(rank)
 		}
 	}
-	if n == 0 && q.timeouts > 0 && q.group.Recurs && q.group.open <= few {
-		a.findLate(s.rank) // The others had yet to load what they now have, and would win the next time.
-	} else if a.late[s.rank] {
+	if a.late[s.rank] {
 		a.late[s.rank] = false
 	}
 	q.byPeer = s.rank != a.Rank()

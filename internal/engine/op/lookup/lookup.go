@@ -194,7 +194,7 @@ const gracePerRank = 2 * time.Millisecond
 // siblings begins a group of so many requests to the owners.
 func (l *Lookup) siblings(work string, requests int) *ask.Group {
 	g := l.Asker.Group(work, requests)
-	if g.Recurs = l.waves > 0; !g.Recurs && l.Buckets.Filling != nil {
+	if l.waves == 0 && l.Buckets.Filling != nil {
 		g.Grace = max(gracePerRank*time.Duration(l.Asker.Ranks()), time.Since(l.began)/2)
 	}
 	return g
