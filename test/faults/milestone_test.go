@@ -12,7 +12,7 @@ import (
 	"lockstep/test/trial"
 )
 
-// In a milestoneStory workers die once every rank has saved some state in mid-round. The round cannot end until so many successors have come.
+// In a milestoneStory workers die once every rank has saved some state in mid-round. The round cannot end until all faults are injected, and so many successors have come.
 type milestoneStory struct {
 	faults, flags []string
 	successors    int
@@ -61,7 +61,9 @@ func TestAProgramsReplacementsBeginAtItsMilestone(t *testing.T) {
 			count := func(events []promises.Event, kind, reason string) int {
 				return len(slices.DeleteFunc(slices.Clone(events), func(e promises.Event) bool { return e.Kind != kind || !strings.Contains(e.Reason, reason) }))
 			}
-			all := onceSeen(t, dir, "resumed", func(events []promises.Event) bool { return count(events, "resumed", "") >= m.successors })
+			all := onceSeen(t, dir, "resumed", func(events []promises.Event) bool {
+				return count(events, "resumed", "") >= m.successors && trial.Distinct(trial.Injections(events)) >= len(m.faults)
+			})
 			rank1 := all
 			if m.replay {
 				rank1 = onceSeen(t, dir, "passed", func(events []promises.Event) bool { return count(events, "passed", "") >= workers })
@@ -78,9 +80,7 @@ func TestAProgramsReplacementsBeginAtItsMilestone(t *testing.T) {
 			if m.replay && count(events, "began", "replay") == 0 {
 				t.Error("no rank replayed")
 			}
-			if injected := trial.Distinct(trial.Injections(events)); injected < len(m.faults) {
-				t.Errorf("only %d of the %d faults were injected", injected, len(m.faults))
-			}
+			requireInjected(t, m.faults, events)
 		})
 	}
 }
