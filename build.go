@@ -6,11 +6,11 @@ import (
 	"embed"
 	"fmt"
 	"reflect"
-	"regexp"
 	"runtime"
 	"sync"
 
 	"lockstep/internal/build"
+	"lockstep/internal/lazy"
 )
 
 // source is what Lockstep is built from. An executable carries it only to hash it: no other
@@ -67,7 +67,7 @@ func (j Job) build(ctx context.Context) (id build.ID, err error) {
 }
 
 // ourFunction matches a plain function of an internal package. A closure or a method's value may hold a user's code or data.
-var ourFunction = regexp.MustCompile(`^lockstep(/(join/)?internal/[\w/]+\.\w+|\.NoInputs)$`)
+var ourFunction = lazy.Compile(`^lockstep(/(join/)?internal/[\w/]+\.\w+|\.NoInputs)$`)
 
 // isOurs reports whether every function of a program is a part of Lockstep. parts then
 // tells the program from any other that someone puts together from such functions.

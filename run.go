@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +16,7 @@ import (
 
 	"lockstep/internal/coordinator"
 	"lockstep/internal/coordinator/machine"
+	"lockstep/internal/lazy"
 	"lockstep/internal/limits"
 	"lockstep/internal/location"
 	"lockstep/internal/platform/submit"
@@ -329,7 +329,7 @@ func newResult(r *report.Report) (result Result, err error) {
 }
 
 var (
-	flagInReason = regexp.MustCompile(`(^|[ (])--([a-z]+(?:-[a-z]+)*)`)
+	flagInReason = lazy.Compile(`(^|[ (])--([a-z]+(?:-[a-z]+)*)`)
 	// fieldsOfFlags has the fields whose names do not follow from their flags'.
 	fieldsOfFlags = map[string]string{"relay-count": "Relays", "rounds": "MinRounds", "cloud": "ModelAWS", "nat": "NAT", "submitter-nat": "SubmitterNAT", "run-id": "RunID"}
 )
@@ -337,7 +337,7 @@ var (
 // inTermsOfGo gives the field for each flag that a reason names. A report names flags, since
 // it is kept in the store and read by the command, whoever submitted the job.
 func inTermsOfGo(reason string) string {
-	return flagInReason.ReplaceAllStringFunc(reason, func(match string) string {
+	return flagInReason().ReplaceAllStringFunc(reason, func(match string) string {
 		before, flag, _ := strings.Cut(match, "--")
 		field, irregular := fieldsOfFlags[flag]
 		if !irregular {

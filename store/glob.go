@@ -3,18 +3,19 @@ package store
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
+
+	"lockstep/internal/lazy"
 )
 
 // Wildcards make a table's URL a glob, unless something has that very name.
 const Wildcards = "*?[{"
 
 var (
-	needsEscape = regexp.MustCompile(`[*?[{\\]`)
-	escaped     = regexp.MustCompile(`\\([^/])`)
+	needsEscape = lazy.Compile(`[*?[{\\]`)
+	escaped     = lazy.Compile(`\\([^/])`)
 )
 
 // AbsoluteGlob is Absolute for a URL that may be a glob. It escapes the wildcards in the name of the working directory.
@@ -31,7 +32,7 @@ func AbsoluteGlob(url string) string {
 	}
 	if directory, found := strings.CutSuffix(absolute, "/"+given); found && strings.ContainsAny(directory, Wildcards) {
 		plain := plainDirectories(directory)
-		return directory[:plain] + needsEscape.ReplaceAllString(directory[plain:], `\$0`) + "/" + given
+		return directory[:plain] + needsEscape().ReplaceAllString(directory[plain:], `\$0`) + "/" + given
 	}
 	return absolute
 }
@@ -39,9 +40,9 @@ func AbsoluteGlob(url string) string {
 // CutGlob divides a URL after the last directory that is spelled out, which keeps its slash.
 func CutGlob(url string) (root, glob string, found bool) {
 	plain := plainDirectories(url)
-	masked := escaped.ReplaceAllStringFunc(url[plain:], func(pair string) string { return strings.Repeat("_", len(pair)) })
+	masked := escaped().ReplaceAllStringFunc(url[plain:], func(pair string) string { return strings.Repeat("_", len(pair)) })
 	cut := plain + plainDirectories(masked)
-	return url[:plain] + escaped.ReplaceAllString(url[plain:cut], "$1"), url[cut:], strings.ContainsAny(url, Wildcards)
+	return url[:plain] + escaped().ReplaceAllString(url[plain:cut], "$1"), url[cut:], strings.ContainsAny(url, Wildcards)
 }
 
 // plainDirectories returns the length of the directories before the first wildcard, if there is one. In them, a backslash is itself.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,6 +17,7 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 	"github.com/zeebo/xxh3"
 
+	"lockstep/internal/lazy"
 	"lockstep/store/internal/backend"
 	"lockstep/store/internal/dirstore"
 	"lockstep/store/internal/s3store"
@@ -111,10 +111,10 @@ func ListMarkedFrom(ctx context.Context, directory, url string) ([]Object, Marks
 
 var (
 	// isHidden matches what readers of tables pass over. A name with "=" is a partition's.
-	isHidden = regexp.MustCompile(`(^|/)(\.|_[^/=]*(/|$))`).MatchString
+	isHidden = lazy.Compile(`(^|/)(\.|_[^/=]*(/|$))`).MatchString
 	// isWorking matches what a job or a verification keeps in an output, which stays the same meanwhile.
 	// A verification adds only _SUCCESS to its log. Anything else in a folder with such a name is a user's.
-	isWorking = regexp.MustCompile(`(^|/)((_lockstep|` + backend.TempPrefix + `[^/]*)(/|$)|_verify-[0-9a-f]{8}/(_SUCCESS)?$)`).MatchString
+	isWorking = lazy.Compile(`(^|/)((_lockstep|` + backend.TempPrefix + `[^/]*)(/|$)|_verify-[0-9a-f]{8}/(_SUCCESS)?$)`).MatchString
 )
 
 // mayEnter reports whether a local directory's files can be opened by name, which does not take the right to list them.

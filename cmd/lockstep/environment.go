@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"lockstep/internal/lazy"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/python/library"
@@ -55,7 +55,7 @@ func loadEnvironment(path string, known []string) error {
 	const shown = 3
 	var errs []error // The lines after a bad one are read too, since one may say where to report it.
 	values := map[string]string{}
-	for n, line := range lineEnd.Split(string(text), -1) {
+	for n, line := range lineEnd().Split(string(text), -1) {
 		line = strings.TrimPrefix(strings.TrimSpace(line), "export ")
 		if line == "" || strings.HasPrefix(line, "#") {
 			continue
@@ -67,7 +67,7 @@ func loadEnvironment(path string, known []string) error {
 	return errors.Join(errs[:min(len(errs), shown)]...)
 }
 
-var lineEnd = regexp.MustCompile(`\r\n?|\n`)
+var lineEnd = lazy.Compile(`\r\n?|\n`)
 
 // loadSetting adds one to values, which has those of the earlier lines.
 func loadSetting(line string, known []string, values map[string]string) error {
@@ -99,17 +99,17 @@ func loadSetting(line string, known []string, values map[string]string) error {
 }
 
 // beforeComment matches a value up to a # that follows a space, outside quotes. An apostrophe within a word opens none.
-var beforeComment = regexp.MustCompile(`^((?:"[^"]*"|'[^']*'|\b'\b|[^"'])*?)\s+#`)
+var beforeComment = lazy.Compile(`^((?:"[^"]*"|'[^']*'|\b'\b|[^"'])*?)\s+#`)
 
 func withoutComment(value string) string {
-	if before := beforeComment.FindStringSubmatch(value); before != nil && (unquote(value) == value || unquote(before[1]) != before[1]) {
+	if before := beforeComment().FindStringSubmatch(value); before != nil && (unquote(value) == value || unquote(before[1]) != before[1]) {
 		return before[1]
 	}
 	return value
 }
 
 // closedEarly matches a value whose first quote is around its first word alone, as in "a" = "b" or "a","b".
-var closedEarly = regexp.MustCompile(`^("[^"]*[^" ,=]"|'[^']*[^' ,=]')[ ,=]`)
+var closedEarly = lazy.Compile(`^("[^"]*[^" ,=]"|'[^']*[^' ,=]')[ ,=]`)
 
 // unquote takes off a pair of quotes that is around the whole of a value.
 func unquote(value string) string {

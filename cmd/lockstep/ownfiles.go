@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"lockstep/internal/lazy"
 	"lockstep/internal/python"
 	"lockstep/internal/report"
 )
@@ -55,7 +55,7 @@ func writeOwnFile(file string, data []byte) error {
 }
 
 // reportStart matches a report also if a full disk has cut it short.
-var reportStart = regexp.MustCompile(`^{"status":"(succeeded|failed|refused)","reason":"`)
+var reportStart = lazy.Compile(`^{"status":"(succeeded|failed|refused)","reason":"`)
 
 // isWrittenBy reports whether a file begins with a report or with an event, as the flag's would.
 func isWrittenBy(flag, file string) bool {
@@ -65,7 +65,7 @@ func isWrittenBy(flag, file string) bool {
 	}
 	defer f.Close()
 	text := bufio.NewReader(f)
-	if start, _ := text.Peek(text.Size()); flag == "--report" && reportStart.Match(start) {
+	if start, _ := text.Peek(text.Size()); flag == "--report" && reportStart().Match(start) {
 		return true
 	}
 	var first struct {

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"hash/crc64"
 	"os"
-	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"lockstep/internal/lazy"
 	"lockstep/store"
 )
 
@@ -26,7 +26,7 @@ const (
 )
 
 // A place's name says whose it is: the machine, the process and when it began.
-var placeName = regexp.MustCompile(`^` + placePrefix + `([0-9a-f]{16})-([1-9]\d{0,8})-(\d{1,12})-[a-z0-9]{12}$`)
+var placeName = lazy.Compile(`^` + placePrefix + `([0-9a-f]{16})-([1-9]\d{0,8})-(\d{1,12})-[a-z0-9]{12}$`)
 
 // A Place is an output location that lasts as long as its process. Any later one removes it if that was killed.
 type Place struct {
@@ -99,7 +99,7 @@ func (p *Place) sweep(ctx context.Context) {
 }
 
 func isAbandoned(name string) bool {
-	parts := placeName.FindStringSubmatch(name)
+	parts := placeName().FindStringSubmatch(name)
 	if parts == nil {
 		return false
 	}

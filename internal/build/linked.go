@@ -5,18 +5,19 @@ import (
 	"fmt"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/lazy"
 )
 
 // linkedMark comes between the hash of an executable and that of its shared libraries.
 const linkedMark = "+"
 
 // systemRuntime matches the libraries that any two machines have in different releases, and whose meaning a standard fixes.
-var systemRuntime = regexp.MustCompile(`^(ld-.*|libc\.musl-.*|lib(c|m|dl|rt|util|pthread|resolv|gcc_s|stdc\+\+))\.so`)
+var systemRuntime = lazy.Compile(`^(ld-.*|libc\.musl-.*|lib(c|m|dl|rt|util|pthread|resolv|gcc_s|stdc\+\+))\.so`)
 
 // linksOf returns the name by which an ELF file is linked to, and those that it needs, but for the system's runtime.
 func linksOf(file string) (name string, needed []string) {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"path"
-	"regexp"
 	"strconv"
 	"strings"
 
+	"lockstep/internal/lazy"
 	"lockstep/internal/proto/wire"
 )
 
@@ -124,13 +124,13 @@ func FileKey(job wire.Job, partition string, position int64, rank wire.Rank, att
 const partitionName = `[^/=_.][^/=]*=[^/]*`
 
 // IsPartition reports whether a path is of directories called name=value, none of which is hidden.
-var IsPartition = regexp.MustCompile(`^` + partitionName + `(?:/` + partitionName + `)*$`).MatchString
+var IsPartition = lazy.Compile(`^` + partitionName + `(?:/` + partitionName + `)*$`).MatchString
 
-var jobInKey = regexp.MustCompile(`^(?:` + WorkPrefix + `([0-9a-f]{16})/|((?:` + partitionName + `/)*)part-(?:at\d+-)?(?:\d+-){3,4}([0-9a-f]{16})(?:-depth(\d+)\.)?([^/]*)$)`)
+var jobInKey = lazy.Compile(`^(?:` + WorkPrefix + `([0-9a-f]{16})/|((?:` + partitionName + `/)*)part-(?:at\d+-)?(?:\d+-){3,4}([0-9a-f]{16})(?:-depth(\d+)\.)?([^/]*)$)`)
 
 // JobOf returns the job that a key is named for, or zero if it is none of the above.
 func JobOf(key string) (job wire.Job) {
-	if m := jobInKey.FindStringSubmatch(key); m != nil && strconv.Itoa(strings.Count(m[2], "/")) == cmp.Or(m[4], "0") {
+	if m := jobInKey().FindStringSubmatch(key); m != nil && strconv.Itoa(strings.Count(m[2], "/")) == cmp.Or(m[4], "0") {
 		_ = job.UnmarshalText([]byte(m[1] + m[3])) // one is empty, and the other 16 digits
 	}
 	return job
@@ -138,7 +138,7 @@ func JobOf(key string) (job wire.Job) {
 
 // SuffixOf returns the suffix of a FileKey, with one dot before it. For any other key it is "".
 func SuffixOf(key string) string {
-	if m := jobInKey.FindStringSubmatch(key); m != nil && m[3] != "" {
+	if m := jobInKey().FindStringSubmatch(key); m != nil && m[3] != "" {
 		return "." + strings.TrimPrefix(m[5], ".")
 	}
 	return ""

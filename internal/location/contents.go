@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/lazy"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
@@ -149,7 +149,7 @@ func isMarker(o store.Object) bool {
 }
 
 // mattersToReaders matches hidden names that a glob for Parquet files finds, or that another writer commits its files by.
-var mattersToReaders = regexp.MustCompile(`(?i:\.(parquet|parq|pq))$|(^|/)(\.hoodie/|_[^/=]*/|_SUCCESS$|_started_|_committed_)`).MatchString
+var mattersToReaders = lazy.Compile(`(?i:\.(parquet|parq|pq))$|(^|/)(\.hoodie/|_[^/=]*/|_SUCCESS$|_started_|_committed_)`).MatchString
 
 func isSuccess(o store.Object) bool { return o.Key == SuccessKey }
 
@@ -194,7 +194,7 @@ func (c *contents) keepManifest(ctx context.Context) error {
 }
 
 // isWorkingFile matches what jobs keep beside their output, the log of a job that checks it, and what doctor tries a store with.
-var isWorkingFile = regexp.MustCompile(`^(?:` + joblog.WorkPrefix + `|_verify-[0-9a-f]{8}/|` + doctorsFiles + `)`).MatchString
+var isWorkingFile = lazy.Compile(`^(?:` + joblog.WorkPrefix + `|_verify-[0-9a-f]{8}/|` + doctorsFiles + `)`).MatchString
 
 const doctorsFiles = `_bench-collectives-[0-9a-f]{8}/|_parts-[A-Z2-7]{26}$`
 

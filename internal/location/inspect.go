@@ -8,12 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/lazy"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
@@ -67,7 +67,7 @@ func isRefusal(err error) bool {
 }
 
 // inTable matches the locations whose files the Python package commits to a table. They are then the table's to remove.
-var inTable = regexp.MustCompile(`/lockstep-[0-9a-f]{32}-\d+/*$`)
+var inTable = lazy.Compile(`/lockstep-[0-9a-f]{32}-\d+/*$`)
 
 // Submit returns the job that a submission stands for: the one that is in the
 // location, or else a new one. It refuses a location that holds anything else,

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/joblog"
+	"lockstep/internal/lazy"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
 )
@@ -28,7 +28,7 @@ func (o *Owner) Tidy(ctx context.Context) error {
 
 // isLitter matches objects that no job reads: an inventory's seal once it is published, and a
 // directory's staged file that was copied to a bucket. A directory does not list its own.
-var isLitter = regexp.MustCompile(`^(?:` + markerKey + `-[0-9a-f]+-sealed$|` + joblog.WorkPrefix + `staged/.*\.)`).MatchString
+var isLitter = lazy.Compile(`^(?:` + markerKey + `-[0-9a-f]+-sealed$|` + joblog.WorkPrefix + `staged/.*\.)`).MatchString
 
 func (o *Owner) deleteWorkingFiles(ctx context.Context) error {
 	objects, err := o.Store.List(ctx, joblog.WorkPrefix)

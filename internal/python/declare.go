@@ -4,24 +4,25 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
+
+	"lockstep/internal/lazy"
 )
 
 // A program declares what it reads in comments, and not in a function, since the machine
 // that submits a job need not have Python, nor the libraries that the program imports.
 var (
-	declaration = regexp.MustCompile(`^#[ \t]*lockstep-input:(.*)$`)
+	declaration = lazy.Compile(`^#[ \t]*lockstep-input:(.*)$`)
 	// meantForUs matches a comment that may have been meant as one. To pass over it would leave an input unchecked.
-	meantForUs = regexp.MustCompile(`(?i)lockstep[-_]|lockstep\W*inputs?\s*[:=]`)
+	meantForUs = lazy.Compile(`(?i)lockstep[-_]|lockstep\W*inputs?\s*[:=]`)
 )
 
 // declarations returns the URLs that the modules declare, in which {args} is still to be replaced.
 func (s Source) declarations() (urls []string, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(s.Modules)) {
 		for c := range comments(string(s.Modules[name].Source)) {
-			switch match := declaration.FindStringSubmatch(c.text); {
+			switch match := declaration().FindStringSubmatch(c.text); {
 			case match != nil && c.alone:
 				if url := strings.TrimSpace(match[1]); url != "" && !slices.Contains(urls, url) {
 					urls = append(urls, url)
@@ -44,7 +45,7 @@ type comment struct {
 
 var (
 	lineEnds     = strings.NewReplacer("\r\n", "\n", "\r", "\n")
-	formatPrefix = regexp.MustCompile(`(?i)(?:^|[^\pL\pN_])(?:[ft]r?|r[ft])$`)
+	formatPrefix = lazy.Compile(`(?i)(?:^|[^\pL\pN_])(?:[ft]r?|r[ft])$`)
 )
 
 // comments yields those of Python's source. It knows no more of the language than where strings begin and end.

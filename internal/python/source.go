@@ -9,10 +9,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
+	"lockstep/internal/lazy"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/python/library"
 	"lockstep/python"
@@ -42,9 +42,9 @@ type Module struct {
 
 // To find a module too many does little harm, but a string may name any folder of the machine.
 var (
-	otherPath   = regexp.MustCompile(`sys\.path\b|addsitedir`)
-	packageData = regexp.MustCompile(`resources|pkgutil|__file__|__path__`)
-	quoted      = regexp.MustCompile(`['"}]([\pL\pN_./-]+)['"]`)
+	otherPath   = lazy.Compile(`sys\.path\b|addsitedir`)
+	packageData = lazy.Compile(`resources|pkgutil|__file__|__path__`)
+	quoted      = lazy.Compile(`['"}]([\pL\pN_./-]+)['"]`)
 )
 
 // mostPinned bounds the job's arguments. More files are pinned as one, which tells two jobs apart but is not checked in a step.
@@ -165,7 +165,7 @@ func (f *finder) scanStrings(text, directory string) {
 		return
 	}
 	f.addRoot(filepath.Dir(directory))
-	for _, match := range quoted.FindAllStringSubmatch(text, -1) {
+	for _, match := range quoted().FindAllStringSubmatch(text, -1) {
 		f.addRoot(match[1])
 		f.addRoot(filepath.Join(directory, match[1]))
 		f.addRoot(filepath.Join(directory, "..", match[1]))

@@ -1,11 +1,12 @@
 package report
 
 import (
-	"regexp"
 	"strings"
+
+	"lockstep/internal/lazy"
 )
 
-var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+var plainWord = lazy.Compile(`^[\w@%+=:,./-]+$`)
 
 // RunIDFlag returns the flag that gives an id, as it is typed into a shell.
 func RunIDFlag(id string) string {

@@ -36,14 +36,14 @@ var layers = [][]string{
 	{"internal/net/punch", "internal/net/listener", "internal/net/tunnel", "internal/net/route"},
 	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "internal/exactjson", "store"},
 	{"internal/proto/wire", "internal/awserror", "internal/backlog", "internal/build", "internal/collector", "internal/limits", "internal/net/descriptors", "internal/proc", "internal/spent", "internal/watchdog", "python", "deploy"},
-	{"internal/value"},
+	{"internal/value", "internal/lazy"},
 }
 
 // publicOnly are the programs that show the public API to be enough. Of the
 // internal packages they use only those in forTables, which are no part of the messaging layer.
 var (
 	publicOnly = []string{"examples", "join", "query", "internal/engine", "internal/programs"}
-	forTables  = []string{"internal/data/", "internal/engine/", "internal/exactjson"}
+	forTables  = []string{"internal/data/", "internal/engine/", "internal/exactjson", "internal/lazy"}
 )
 
 func TestImportsPointDown(t *testing.T) {
@@ -65,8 +65,8 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 func TestVerifySharesNoCodeWithTheJoin(t *testing.T) {
-	// It runs as a program on a store, like any other, and is told its job in JSON.
-	allowed := []string{"", "store", "internal/exactjson"}
+	// It runs as a program on a store, like any other, and is told its job in JSON. Package lazy only puts off regexp.MustCompile.
+	allowed := []string{"", "store", "internal/exactjson", "internal/lazy"}
 	for from, imports := range importGraph(t) {
 		for _, to := range imports {
 			const verify = "internal/programs/verify"

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/parquet-go/parquet-go/format"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/lazy"
 )
 
 const (
@@ -25,8 +25,8 @@ const (
 
 var (
 	// These match in a type as JSON. Of the second kind, Parquet shows a finer type or none.
-	newSparkType    = regexp.MustCompile(`ype":"(time\(|timestamp_[ln]tz\(|geometry\(|geography\(|void")`)
-	narrowSparkType = regexp.MustCompile(`ype":"((time|timestamp_[ln]tz)\([0-578]\)|void")`)
+	newSparkType    = lazy.Compile(`ype":"(time\(|timestamp_[ln]tz\(|geometry\(|geography\(|void")`)
+	narrowSparkType = lazy.Compile(`ype":"((time|timestamp_[ln]tz)\([0-578]\)|void")`)
 	// newSpark knows these coordinate systems in all its languages. One that it does not know costs the whole file.
 	sparkSystems = []string{format.GeometryDefaultCRS, "EPSG:3857", "SRID:0"}
 )
@@ -109,7 +109,7 @@ func (c *Column) readSpark(w *parsedFooter, stored, renamed columnar.Type) error
 		text, _ := json.Marshal(map[string]any{"type": stated.Type}) // it was read from JSON
 		if needsSpark(string(text)) || stated.Metadata[collationsKey] != nil {
 			marked = stated
-		} else if newSparkType.Match(text) {
+		} else if newSparkType().Match(text) {
 			hint = sparkHint{string(text), storedForm(stored)}
 		}
 	}

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"math"
 	"math/big"
-	"regexp"
 	"time"
 	"unicode/utf8"
 
 	"github.com/twmb/murmur3"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/lazy"
 )
 
 // A partition is a column and one of Iceberg's transforms: identity, year, month, day, hour, bucket or truncate.
@@ -33,7 +33,7 @@ const (
 	longestCoded        = 186 // bytes
 )
 
-var plainText = regexp.MustCompile(`^[\w.-]*$`)
+var plainText = lazy.Compile(`^[\w.-]*$`)
 
 // A Divider is one of a table's partitions, for the Field of a result that becomes the table's column Stored.
 type Divider struct {
@@ -84,7 +84,7 @@ func (p partition) appendText(dst, value []byte) ([]byte, bool) {
 			end += size
 		}
 	}
-	if end > longestCoded || plainText.Match(value[:end]) {
+	if end > longestCoded || plainText().Match(value[:end]) {
 		return append(append(dst, textMark), value[:end]...), true
 	}
 	return base64.RawURLEncoding.AppendEncode(append(dst, codedMark), value[:end]), true

@@ -42,7 +42,7 @@ func markedByJobs(root string, objects []store.Object) (dirs []string) {
 		if !strings.Contains("/"+o.Key, "/_") || o.Size == 0 { // Spark's _SUCCESS is empty.
 			continue
 		}
-		if m := jobsMark.FindStringSubmatch("/" + o.Key); m != nil && hiddenPart(m[1]) == "" {
+		if m := jobsMark().FindStringSubmatch("/" + o.Key); m != nil && hiddenPart(m[1]) == "" {
 			dirs = append(dirs, root+m[1])
 		}
 	}
@@ -51,7 +51,7 @@ func markedByJobs(root string, objects []store.Object) (dirs []string) {
 
 // locationOf returns where the job that a file is named for would have put its _SUCCESS.
 func locationOf(url string) (dir string, ok bool) {
-	m := jobsFile.FindStringSubmatch(url)
+	m := jobsFile().FindStringSubmatch(url)
 	if m == nil {
 		return "", false
 	}
@@ -77,7 +77,7 @@ func (at searchPath) mayFindOutputIn(dir string) bool {
 		return true
 	}
 	steps := strings.Split(at.glob, "/")
-	if m := innerChoice.FindStringSubmatch(at.glob); m != nil && slices.ContainsFunc(steps, func(step string) bool { return !doublestar.ValidatePattern(step) }) {
+	if m := innerChoice().FindStringSubmatch(at.glob); m != nil && slices.ContainsFunc(steps, func(step string) bool { return !doublestar.ValidatePattern(step) }) {
 		// A choice has a slash.
 		return slices.ContainsFunc(strings.Split(m[2], ","), func(one string) bool { return searchPath{at.root, m[1] + one + m[3]}.mayFindOutputIn(dir) })
 	}
@@ -101,7 +101,7 @@ var (
 
 // mayNameOutput reports whether a step of a glob could match a partition of an output, or if it is the last, a file.
 func mayNameOutput(step string, isLast bool) bool {
-	m := aroundWildcards.FindStringSubmatch(step)
+	m := aroundWildcards().FindStringSubmatch(step)
 	if m == nil || !isLast || !strings.Contains(step, ".") || strings.Contains(step, "=") {
 		return m != nil || strings.Contains(step, "=")
 	}
@@ -196,7 +196,7 @@ func (c *commits) readSuccess(ctx context.Context, dir string, isRead bool) erro
 		return err
 	}
 	var success struct{ Files []committedFile }
-	if isJobs := jobsSuccess.Match(text); !isJobs || json.Unmarshal(text, &success) != nil {
+	if isJobs := jobsSuccess().Match(text); !isJobs || json.Unmarshal(text, &success) != nil {
 		if !isRead {
 			return nil
 		}
@@ -334,7 +334,7 @@ func (c *commits) checkDatabricks(ctx context.Context, dir string, names []strin
 		}
 	}
 	for _, name := range names {
-		if id := databricksFile.FindStringSubmatch(name); removed[name] || id != nil && marked[id[1]] && !added[name] {
+		if id := databricksFile().FindStringSubmatch(name); removed[name] || id != nil && marked[id[1]] && !added[name] {
 			return fmt.Errorf("%s/%s is of a write that Databricks has not committed, or has replaced: VACUUM the table, or name its live files in an @FILE", dir, name)
 		}
 	}

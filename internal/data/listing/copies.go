@@ -46,7 +46,7 @@ func checkCopies(ctx context.Context, s *Stores, files []File, footers []*parque
 	for i, f := range files {
 		if twins[twinOf(i)] > 1 && uniqueName.MatchString(path.Base(f.URL)) {
 			key := namesake{twinOf(i), withoutFolders(f.URL)}
-			series[i] = digitRun.ReplaceAllString(path.Dir(f.URL), "0")
+			series[i] = digitRun().ReplaceAllString(path.Dir(f.URL), "0")
 			if !slices.ContainsFunc(namesakes[key], func(at int) bool { return series[at] == series[i] }) {
 				namesakes[key] = append(namesakes[key], i)
 			}
@@ -93,7 +93,7 @@ func originalsOf(url string) iter.Seq[string] {
 		for name := range strings.SplitSeq(url, "/") {
 			var breaks [][]int
 			if isFile := start+len(name) == len(url); isFile || !strings.Contains(name, "=") {
-				breaks = wordBreak.FindAllStringIndex(name, -1)
+				breaks = wordBreak().FindAllStringIndex(name, -1)
 			}
 			without := func(from, to int) bool { return yield(url[:start+from] + url[start+to:]) }
 			for i, b := range breaks {

@@ -8,13 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"sort"
 	"strings"
 	"sync"
 
 	"lockstep/internal/data/parquet"
+	"lockstep/internal/lazy"
 	"lockstep/store"
 )
 
@@ -25,12 +25,12 @@ type layout struct {
 	what, advice string
 	// log is the log's directory, entry matches a name in it, and usual are names that it is likely to have.
 	log   string
-	entry *regexp.Regexp
+	entry lazy.Regexp
 	usual []string
 	// beside matches the directories next to the log that can hold data. It is for a log whose name any directory may have.
-	beside *regexp.Regexp
+	beside lazy.Regexp
 	// file matches the URL of one of its files. If the name is not proof enough, wrote must agree.
-	file  *regexp.Regexp
+	file  lazy.Regexp
 	wrote func(*parquet.File) bool
 }
 
@@ -41,7 +41,7 @@ const hadoopsWork = "_temporary"
 // GensWork is the directory that a table has until `lockstep gen` has written all of it.
 const GensWork = "_generating"
 
-var re = regexp.MustCompile
+var re = lazy.Compile
 
 // inTable matches the URL of a file that a job wrote for the Python package to commit to a Delta or an Iceberg table.
 var inTable = re(`/lockstep-[0-9a-f]{32}-\d+/`)

@@ -3,9 +3,10 @@ package listing
 import (
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"lockstep/internal/lazy"
 )
 
 // Output is what is known beforehand of the names of a job's files.
@@ -88,7 +89,7 @@ func (r Reach) WillFind(out Output) bool {
 const firstFew = 10
 
 // wildcard matches a wildcard of a glob. Its groups are the first choice that it offers, if any.
-var wildcard = regexp.MustCompile(`\*|\[([^!^\]])[^\]]*\]|\{([^,}]*)[^}]*\}`)
+var wildcard = lazy.Compile(`\*|\[([^!^\]])[^\]]*\]|\{([^,}]*)[^}]*\}`)
 
 // partitionsFor returns the output's directories that have the values which a glob asks for.
 func (out Output) partitionsFor(glob string) []string {
@@ -97,7 +98,7 @@ func (out Output) partitionsFor(glob string) []string {
 		names := []string{column + "=0"}
 		for name := range strings.SplitSeq(glob, "/") {
 			if _, value, ok := strings.Cut(name, "="); ok {
-				names = append(names, column+"="+wildcard.ReplaceAllString(value, "$1$2"))
+				names = append(names, column+"="+wildcard().ReplaceAllString(value, "$1$2"))
 			}
 		}
 		var deeper []string

@@ -1,9 +1,8 @@
 package listing
 
 import (
-	"regexp"
-
 	"lockstep/internal/joblog"
+	"lockstep/internal/lazy"
 )
 
 // StagedPrefix is where an output location has the files of tables that were in the submitter's memory.
@@ -11,4 +10,4 @@ const StagedPrefix = joblog.WorkPrefix + "tables/"
 
 // IsStaged reports whether a URL is that of such a file. Its name is a number and the SHA-256 of its bytes.
 // So it needs no Version, and is the same input however often it is removed and written again.
-var IsStaged = regexp.MustCompile(`/` + StagedPrefix + `\d{8}-[0-9a-f]{64}$`).MatchString
+var IsStaged = lazy.Compile(`/` + StagedPrefix + `\d{8}-[0-9a-f]{64}$`).MatchString

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 
@@ -17,6 +16,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/parquet/internal/meta"
+	"lockstep/internal/lazy"
 )
 
 // trust is a set of the kinds of statistics.
@@ -67,7 +67,7 @@ var soundWriters = []struct {
 	{fastparquet, 2023, 0, nullCounts | signedBounds | floatBounds},
 }
 
-var writerAndVersion = regexp.MustCompile(`^(.*?) version (?:v|py-)?(\d+)\.(\d+)`)
+var writerAndVersion = lazy.Compile(`^(.*?) version (?:v|py-)?(\d+)\.(\d+)`)
 
 // A gate lets through those of one footer's statistics that are certain.
 type gate struct {
@@ -77,7 +77,7 @@ type gate struct {
 
 func newGate(footer *meta.Footer) gate {
 	g, major, minor := gate{writer: footer.CreatedBy}, 0, 0
-	if m := writerAndVersion.FindStringSubmatch(footer.CreatedBy); m != nil {
+	if m := writerAndVersion().FindStringSubmatch(footer.CreatedBy); m != nil {
 		g.writer = m[1]
 		major, _ = strconv.Atoi(m[2])
 		minor, _ = strconv.Atoi(m[3])

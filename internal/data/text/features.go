@@ -6,11 +6,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/lazy"
 )
 
 var featureNames = map[Format][]string{
@@ -135,7 +135,7 @@ func (c *cutter) checkSection() error {
 
 type featureObserver struct{ *Layout }
 
-var integers = regexp.MustCompile(`^(\d+,)*\d*$`)
+var integers = lazy.Compile(`^(\d+,)*\d*$`)
 
 func (o *featureObserver) observe(text []byte, rows []extent) (_ *shape, err error) {
 	fixed, columns := slices.Concat(featureKinds[o.Format], make([]kinds, o.Width)), slices.Repeat([]kinds{anyKind}, o.Width)
@@ -148,7 +148,7 @@ func (o *featureObserver) observe(text []byte, rows []extent) (_ *shape, err err
 		for i, cell := range cells {
 			if value := cell.of(text); fixed[i] == 0 {
 				o.see(&columns[i], value)
-				hasBlocks = hasBlocks && (i < blockCountCell || i >= blockSizesCell+blockCells || o.isNull(value) || integers.Match(value))
+				hasBlocks = hasBlocks && (i < blockCountCell || i >= blockSizesCell+blockCells || o.isNull(value) || integers().Match(value))
 			}
 		}
 	}

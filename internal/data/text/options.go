@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"lockstep/internal/lazy"
 )
 
 // Options are what a user says of a table's text. They follow its name, as in calls.txt#delim=;&skip=2. What is not said is found out.
@@ -30,11 +31,11 @@ type Options struct {
 	dates                Reading
 }
 
-var optionsMark = regexp.MustCompile(`#[a-z]+=[^/]*$`)
+var optionsMark = lazy.Compile(`#[a-z]+=[^/]*$`)
 
 // CutOptions divides a table's name into its URL and its options, which keep their #. They have no slash, and begin with a known name.
 func CutOptions(name string) (url, options string) {
-	if at := optionsMark.FindStringIndex(name); at != nil {
+	if at := optionsMark().FindStringIndex(name); at != nil {
 		if first, _, _ := strings.Cut(name[at[0]+1:], "="); setters[first] != nil {
 			return name[:at[0]], name[at[0]:]
 		}
@@ -92,7 +93,7 @@ var setters = map[string]func(o *Options, value string) error{
 		return nil
 	},
 	"types": func(o *Options, value string) error {
-		for _, entry := range typeEntry.FindAllString(value, -1) {
+		for _, entry := range typeEntry().FindAllString(value, -1) {
 			colon := strings.LastIndex(entry, ":")
 			name, err := typeNamed(strings.TrimSpace(entry[colon+1:]))
 			if err != nil {
@@ -105,7 +106,7 @@ var setters = map[string]func(o *Options, value string) error{
 }
 
 // typeEntry ends at a comma, unless that is a decimal's.
-var typeEntry = regexp.MustCompile(`(\(\d+,\d+\)|[^,])+`)
+var typeEntry = lazy.Compile(`(\(\d+,\d+\)|[^,])+`)
 
 // ParseOptions reads what CutOptions has returned.
 func ParseOptions(text string) (*Options, error) {

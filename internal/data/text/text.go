@@ -13,9 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"regexp"
 	"strings"
 
+	"lockstep/internal/lazy"
 	"lockstep/store"
 )
 
@@ -64,11 +64,11 @@ var suffixes = map[string]Format{
 	"vcf": VCF, "gvcf": VCF, "bed": BED, "gtf": GTF, "gff3": GFF3, "gff": GFF3,
 }
 
-var suffix = regexp.MustCompile(`(?i)\.(\w+?)(\.b?gz)?$`)
+var suffix = lazy.Compile(`(?i)\.(\w+?)(\.b?gz)?$`)
 
 // FormatOf returns the format that a file's name states, if any.
 func FormatOf(name string) Format {
-	if parts := suffix.FindStringSubmatch(name); parts != nil {
+	if parts := suffix().FindStringSubmatch(name); parts != nil {
 		return suffixes[strings.ToLower(parts[1])]
 	}
 	return ""

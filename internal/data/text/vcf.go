@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/lazy"
 )
 
 // The cells of a record. Each sample's follows.
@@ -97,13 +97,13 @@ func (h *vcfHeader) declare(cell int, key string, d declaration) error {
 }
 
 // headerPair matches the next key=value between the angle brackets of a header's line.
-var headerPair = regexp.MustCompile(`([^=,\s]+)\s*=\s*("(?:[^"\\]|\\.)*"|[^,>]*)`)
+var headerPair = lazy.Compile(`([^=,\s]+)\s*=\s*("(?:[^"\\]|\\.)*"|[^,>]*)`)
 
 func (h *vcfHeader) read(line []byte) error {
 	for cell, prefix := range map[int]string{infoCell: "##INFO=<", formatCell: "##FORMAT=<"} {
 		if rest, has := bytes.CutPrefix(line, []byte(prefix)); has {
 			pairs := map[string]string{}
-			for _, pair := range slices.Backward(headerPair.FindAllSubmatch(rest, -1)) {
+			for _, pair := range slices.Backward(headerPair().FindAllSubmatch(rest, -1)) {
 				pairs[string(pair[1])] = strings.TrimSpace(string(pair[2]))
 			}
 			return h.declare(cell, strings.ToValidUTF8(pairs["ID"], "?"), declaration{pairs["Number"], pairs["Type"]})

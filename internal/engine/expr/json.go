@@ -5,10 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"lockstep/internal/lazy"
 )
 
 // jsonCaster casts the value that a JSON document stands for, by way of the text that has the same cast.
@@ -43,7 +44,7 @@ func appendJSONValue(dst, value []byte, to Kind) []byte {
 	case value[0] == '"' && json.Unmarshal(value, &text) == nil && (!to.isInteger() || !strings.Contains(text, ".")): // DuckDB rounds no such string.
 		return append(dst, text...)
 	case to == Blob:
-		for _, b := range jsonToken.ReplaceAllFunc(value, func(token []byte) []byte { return respelled(token, isNumber) }) {
+		for _, b := range jsonToken().ReplaceAllFunc(value, func(token []byte) []byte { return respelled(token, isNumber) }) {
 			dst = fmt.Appendf(dst, `\x%02X`, b)
 		}
 		return dst
@@ -60,8 +61,8 @@ func appendJSONValue(dst, value []byte, to Kind) []byte {
 }
 
 var (
-	jsonToken  = regexp.MustCompile(`"(\\.|[^"\\])*"|[-\d][-+.\deE]*`) // a string or a number
-	jsonEscape = regexp.MustCompile(`(\\u....)+|\\.`)
+	jsonToken  = lazy.Compile(`"(\\.|[^"\\])*"|[-\d][-+.\deE]*`) // a string or a number
+	jsonEscape = lazy.Compile(`(\\u....)+|\\.`)
 )
 
 // respelled returns a token as DuckDB writes it when it makes a BLOB of a document.
@@ -69,7 +70,7 @@ func respelled(token []byte, alone bool) []byte {
 	number, err := strconv.ParseFloat(string(token), 64)
 	switch {
 	case token[0] == '"':
-		return jsonEscape.ReplaceAllFunc(token, unescaped)
+		return jsonEscape().ReplaceAllFunc(token, unescaped)
 	case string(token) == "-0":
 		return token[1:]
 	case err != nil, !bytes.ContainsAny(token, ".eE"):
@@ -114,12 +115,12 @@ func checkedJSON(out *vector, args []*vector) {
 const nonFiniteNumber = `(?i:-?(nan|inf(inity)?))`
 
 var (
-	nonFinite  = regexp.MustCompile(`^\s*` + nonFiniteNumber + `\s*$`)
-	looseToken = regexp.MustCompile(`"(\\.|[^"\\])*"|[[{]\s*,|,\s*[]}]|` + nonFiniteNumber) // The first two are matched only to be left alone.
+	nonFinite  = lazy.Compile(`^\s*` + nonFiniteNumber + `\s*$`)
+	looseToken = lazy.Compile(`"(\\.|[^"\\])*"|[[{]\s*,|,\s*[]}]|` + nonFiniteNumber) // The first two are matched only to be left alone.
 )
 
 func isJSON(text []byte) bool {
-	return json.Valid(text) || json.Valid(looseToken.ReplaceAllFunc(text, func(token []byte) []byte {
+	return json.Valid(text) || json.Valid(looseToken().ReplaceAllFunc(text, func(token []byte) []byte {
 		switch token[0] {
 		case '"', '[', '{':
 			return token

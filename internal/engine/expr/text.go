@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/lazy"
 )
 
 // This file has the casts to and from VARCHAR.
@@ -229,7 +229,7 @@ func parseExact(s string, to *Type) (x int128, ok bool) {
 }
 
 // timePattern ends in an offset or in the name of a zone. As in DuckDB, a cast to a type with no zone ignores both.
-var timePattern = regexp.MustCompile(`^(?:(-?\d{2,7})([-/ ])(\d\d?)([-/ ])(\d\d?)( \((?i:BC)\))?(?:T|\s+|$))?` +
+var timePattern = lazy.Compile(`^(?:(-?\d{2,7})([-/ ])(\d\d?)([-/ ])(\d\d?)( \((?i:BC)\))?(?:T|\s+|$))?` +
 	`(?:(\d\d?):(\d\d?)(?::(\d\d?)(?:\.(\d*))?)?(?:Z|([-+])(\d\d)(?::?(\d\d)(?::(\d\d))?)?| ([\w/:+-]+))?)?$`)
 
 func parseTime(s string, k Kind) (_ int64, ok bool) {
@@ -243,7 +243,7 @@ func parseTime(s string, k Kind) (_ int64, ok bool) {
 	if i := slices.Index([]string{"-infinity", "epoch", "infinity", "-inf", "epoch", "inf"}, strings.ToLower(s)); i >= 0 {
 		return int64(i%3-1) * infinity(k), k.hasDate()
 	}
-	parts := timePattern.FindStringSubmatch(s)
+	parts := timePattern().FindStringSubmatch(s)
 	// With no date, only an offset can follow the seconds.
 	if parts == nil || s == "" || s[len(s)-1] == 'T' && parts[7] == "" || parts[2] != parts[4] || parts[1] == "" && (k.hasDate() || parts[15] != "" || parts[9] == "" && len(s) > len("12:30")) {
 		return 0, false

@@ -2,12 +2,13 @@ package expr
 
 import (
 	"cmp"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 	_ "time/tzdata" // A function's machine may have no zones.
+
+	"lockstep/internal/lazy"
 )
 
 // shortZones are the names that DuckDB takes from ICU, and that the IANA database lacks.
@@ -20,8 +21,8 @@ var shortZones = map[string]string{
 }
 
 var (
-	offsetZone = regexp.MustCompile(`^(?i:UTC|GMT)([-+])(\d\d?)(?::?(\d\d))?$`)
-	zoneWord   = regexp.MustCompile(`[a-z]+`)
+	offsetZone = lazy.Compile(`^(?i:UTC|GMT)([-+])(\d\d?)(?::?(\d\d))?$`)
+	zoneWord   = lazy.Compile(`[a-z]+`)
 	zones      sync.Map // those that have been found, by name
 )
 
@@ -30,14 +31,14 @@ func namedZone(name string) *time.Location {
 	if zone, ok := zones.Load(name); ok {
 		return zone.(*time.Location)
 	}
-	if parts := offsetZone.FindStringSubmatch(name); parts != nil {
+	if parts := offsetZone().FindStringSubmatch(name); parts != nil {
 		if strings.EqualFold(name[:3], "UTC") && parts[3] > "00" { // DuckDB drops these minutes. Neither answer would be right.
 			return nil
 		}
 		return time.FixedZone(name, offsetSeconds(parts[1], parts[2], parts[3], ""))
 	}
 	upper := strings.ToUpper(name)
-	titled := zoneWord.ReplaceAllStringFunc(strings.ToLower(name), func(word string) string { return strings.ToUpper(word[:1]) + word[1:] })
+	titled := zoneWord().ReplaceAllStringFunc(strings.ToLower(name), func(word string) string { return strings.ToUpper(word[:1]) + word[1:] })
 	for _, spelled := range []string{cmp.Or(shortZones[upper], upper), name, titled} {
 		if zone, err := time.LoadLocation(spelled); err == nil && !strings.HasPrefix(upper, "LOCAL") { // That would be the worker's own.
 			zones.Store(strings.Clone(name), zone)

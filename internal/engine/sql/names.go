@@ -2,11 +2,11 @@ package sql
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
+	"lockstep/internal/lazy"
 )
 
 // A speller writes the name that DuckDB gives the column of an expression with no alias.
@@ -154,7 +154,7 @@ func (s *speller) operator(op expr.Op, t *term) {
 
 func quote(text, mark string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
 
-var plainName = regexp.MustCompile(`^[A-Za-z_]\w*$`)
+var plainName = lazy.Compile(`^[A-Za-z_]\w*$`)
 
 func identifier(name string) string {
 	if key := columnar.LowerName(name); reserved[key] || suffixes[key] || otherKeywords[key] || !plainName.MatchString(name) {

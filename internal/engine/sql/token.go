@@ -1,12 +1,12 @@
 package sql
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/lazy"
 )
 
 type tokenKind uint8
@@ -35,7 +35,7 @@ type lexer struct {
 }
 
 var (
-	numberPattern = regexp.MustCompile(strings.ReplaceAll(`^(#(\.(#)?)?|\.#)([eE][-+]?\d+)?$`, "#", `\d+(_\d+)*`))
+	numberPattern = lazy.Compile(strings.ReplaceAll(`^(#(\.(#)?)?|\.#)([eE][-+]?\d+)?$`, "#", `\d+(_\d+)*`))
 	longSymbols   = []string{"<=", ">=", "<>", "!=", "==", "::", ":=", "//", "||", "**", "->", "<<", ">>", "!~"}
 )
 

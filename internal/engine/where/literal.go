@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"math/big"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
 	"lockstep/internal/engine/sql"
+	"lockstep/internal/lazy"
 )
 
 type literal sql.Literal
@@ -51,8 +51,8 @@ func (l literal) isOf(types ...string) bool {
 }
 
 var (
-	blobPattern = regexp.MustCompile(`^(?:\\x[[:xdigit:]]{2}|[^\\[:^ascii:]])*$`)
-	uuidPattern = regexp.MustCompile(`^[[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
+	blobPattern = lazy.Compile(`^(?:\\x[[:xdigit:]]{2}|[^\\[:^ascii:]])*$`)
+	uuidPattern = lazy.Compile(`^[[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
 )
 
 // among returns the literal's place among a column's values, or else a hint on what to write.
@@ -88,7 +88,7 @@ func unless(ok bool, hint string) string {
 // A decimal has at most mostDigits, of which 64 bits hold wordDigits. No two numbers of doubleDigits are the same double.
 const mostDigits, wordDigits, doubleDigits = 38, 18, 15
 
-var numberPattern = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?$`)
+var numberPattern = lazy.Compile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?$`)
 
 func powerOfTen(n int) *big.Rat {
 	power, _ := new(big.Rat).SetString("1e" + strconv.Itoa(n))
@@ -96,7 +96,7 @@ func powerOfTen(n int) *big.Rat {
 }
 
 func (l literal) amongExact(c *column, asDouble bool) (_ place, hint string) {
-	leaf, parts := c.leaf, numberPattern.FindStringSubmatch(l.Text)
+	leaf, parts := c.leaf, numberPattern().FindStringSubmatch(l.Text)
 	if parts == nil || !l.isOf(sql.Exact, sql.Double) {
 		return place{}, "write a number"
 	}
@@ -115,7 +115,7 @@ func (l literal) amongExact(c *column, asDouble bool) (_ place, hint string) {
 	return placeOfNumber(n, c.value.Type), ""
 }
 
-var specialFloat = regexp.MustCompile(`^(?i:nan|[-+]?inf(inity)?)$`)
+var specialFloat = lazy.Compile(`^(?i:nan|[-+]?inf(inity)?)$`)
 
 func (l literal) amongFloats(asDouble bool) (_ place, hint string) {
 	if !l.isOf(sql.Exact, sql.Double, "FLOAT") || !numberPattern.MatchString(l.Text) && !specialFloat.MatchString(l.Text) {
@@ -135,7 +135,7 @@ func (l literal) amongFloats(asDouble bool) (_ place, hint string) {
 	return placeOf(strconv.FormatFloat(f, 'g', -1, 64), kind), unless(err == nil && direct, "write a smaller or shorter number, or one with an exponent")
 }
 
-var timePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d)(?:(:\d\d)(\.\d{1,9})?)?(Z|[-+]\d\d(?::\d\d)?)?)?$`)
+var timePattern = lazy.Compile(`^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d)(?:(:\d\d)(\.\d{1,9})?)?(Z|[-+]\d\d(?::\d\d)?)?)?$`)
 
 func (l literal) amongTimes(c *column) (_ place, hint string) {
 	const nanosInDay, microsDigits = 86400e9, 6
@@ -151,7 +151,7 @@ func (l literal) amongTimes(c *column) (_ place, hint string) {
 	case c.leaf.Zoned: // Without a zone, the meaning would depend on the machine's.
 		types, hint = []string{"TIMESTAMPTZ"}, "write a time with its zone, such as '2024-02-29 12:30:00+00'"
 	}
-	parts := timePattern.FindStringSubmatch(value)
+	parts := timePattern().FindStringSubmatch(value)
 	if parts == nil || !l.isOf(types...) {
 		return place{}, hint
 	}

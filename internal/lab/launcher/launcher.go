@@ -16,13 +16,13 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"lockstep/internal/lab/function"
+	"lockstep/internal/lazy"
 	"lockstep/internal/net/listener"
 	"lockstep/internal/platform/launch"
 	"lockstep/internal/platform/submit"
@@ -50,7 +50,7 @@ const (
 
 // overMemory matches the phrases in which schedulers tell of such a kill, since the status is that of any other. They share
 // standard error with a launcher's warnings and all that a step prints, so common words such as "out of memory" are not enough.
-var overMemory = regexp.MustCompile(strings.Join([]string{
+var overMemory = lazy.Compile(strings.Join([]string{
 	`\btasks? [\d,-]+: Out Of Memory|\boom.kill event|\bOUT_OF_MEMORY\b`,                            // Slurm
 	`Exceeded (job|step) memory limit|\b(Job |Step |StepId=)\d\S* exceeded (virtual )?memory limit`, // Slurm without cgroups
 	`TERM_MEMLIMIT`, // LSF
@@ -103,7 +103,7 @@ type attempt struct {
 
 // hear takes a line of the command's standard error.
 func (a *attempt) hear(line []byte) {
-	if a.complaint = ": " + string(bytes.TrimSpace(line)); overMemory.Match(line) {
+	if a.complaint = ": " + string(bytes.TrimSpace(line)); overMemory().Match(line) {
 		a.crash, a.blamedAt = "was killed for its memory: ask the scheduler for more, or lower --memory"+a.complaint, time.Now()
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 
 	"lockstep/internal/build"
+	"lockstep/internal/lazy"
 	"lockstep/internal/python/library"
 )
 
@@ -29,7 +29,7 @@ const (
 
 // usableVersion is from 3.12. The runtime of 3.11 has glibc 2.26, which cannot load pyarrow's wheels.
 // pip takes other forms too, such as 313 and 3.13.1, which Lambda refuses only after the function's code has been replaced.
-var usableVersion = regexp.MustCompile(`^3\.(1[2-9]|[2-9][0-9])$`)
+var usableVersion = lazy.Compile(`^3\.(1[2-9]|[2-9][0-9])$`)
 
 var wheelMachines = map[Arch]string{AMD64: "x86_64", ARM64: "aarch64"}
 

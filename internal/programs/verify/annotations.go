@@ -5,11 +5,12 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	flatbuffers "github.com/google/flatbuffers/go"
+
+	"lockstep/internal/lazy"
 )
 
 // annotations are what a footer's metadata says of a top-level column.
@@ -37,7 +38,7 @@ func (n node) withMeaning() string {
 	return fmt.Sprintf("%s (%s)", n, n.Meaning)
 }
 
-var maskedDtype = regexp.MustCompile(`^(U?Int\d+|u?int\d+\[pyarrow\])$`)
+var maskedDtype = lazy.Compile(`^(U?Int\d+|u?int\d+\[pyarrow\])$`)
 
 // annotatedFields returns the file's columns with their annotations. Metadata that
 // cannot be parsed says nothing, as to most readers.
@@ -159,7 +160,7 @@ func (n node) hasEmptyPart() bool {
 }
 
 // ofNumbers matches the meanings that make a stored number stand for another value.
-var ofNumbers = regexp.MustCompile(`^(duration in |U?Int\d|pandas\.period)`)
+var ofNumbers = lazy.Compile(`^(duration in |U?Int\d|pandas\.period)`)
 
 // checkMeaning returns an error if the output's field says that the stored values stand for something else
 // than they did. Another engine may say nothing of that, and may describe the same values by an extension
@@ -183,12 +184,12 @@ func (w outputColumn) checkMeaning(got node, isOwn bool) error {
 	return nil
 }
 
-var floatIntervals = regexp.MustCompile(`^interval\[float64, (\w+)\]$`)
+var floatIntervals = lazy.Compile(`^interval\[float64, (\w+)\]$`)
 
 // paddedIntervals returns the meaning of pandas' intervals of integers, if the column has such bounds and
 // pandas is told to read them as floats, which can be NULL. That dtype takes the place of the Arrow extension.
 func (n node) paddedIntervals(dtype string) string {
-	match := floatIntervals.FindStringSubmatch(dtype)
+	match := floatIntervals().FindStringSubmatch(dtype)
 	if match == nil || len(n.Children) != 2 || n.Children[0].Bits == 0 {
 		return ""
 	}

@@ -10,35 +10,35 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/parquet-go/parquet-go/format"
 
+	"lockstep/internal/lazy"
 	"lockstep/store"
 )
 
 const anyUUID = `[[:xdigit:]]{8}-([[:xdigit:]]{4}-){3}[[:xdigit:]]{12}`
 
 // inTable matches a file that Lockstep wrote for a Delta or an Iceberg table, whose log counts in place of the job's _SUCCESS.
-var inTable = regexp.MustCompile(`/lockstep-[0-9a-f]{32}-\d+/`)
+var inTable = lazy.Compile(`/lockstep-[0-9a-f]{32}-\d+/`)
 
 // origins are the paths that give away a file which may be dead. Some count only with a sign in the footer: see scanner.signs.
 var origins = []struct {
 	what, sign string
-	path       *regexp.Regexp
+	path       lazy.Regexp
 }{
-	{"a file of a Delta table", "delta-rs", regexp.MustCompile(`$`)},
-	{"a file of an Iceberg table", "field ids", regexp.MustCompile(`/((\d{5,}-\d+|\d{8}_\d{6}_\d{5}_\w{5})-` + anyUUID + `|snow_)[^/]*$`)},
+	{"a file of a Delta table", "delta-rs", lazy.Compile(`$`)},
+	{"a file of an Iceberg table", "field ids", lazy.Compile(`/((\d{5,}-\d+|\d{8}_\d{6}_\d{5}_\w{5})-` + anyUUID + `|snow_)[^/]*$`)},
 	{"a file of a Delta or an Iceberg table", "", inTable},
-	{"a file of a Hudi table", "commit time", regexp.MustCompile(`_(\d+-){2}\d+_\d{14,17}\.parquet$`)},
-	{"a file of a Paimon table", "", regexp.MustCompile(`/bucket-\d+/[^/]*` + anyUUID + `-\d+\.[^/]*$`)},
-	{"a file of a DuckLake table", "", regexp.MustCompile(`/ducklake-` + anyUUID + `[^/]*$`)},
-	{"a file of a transactional Hive table", "", regexp.MustCompile(
+	{"a file of a Hudi table", "commit time", lazy.Compile(`_(\d+-){2}\d+_\d{14,17}\.parquet$`)},
+	{"a file of a Paimon table", "", lazy.Compile(`/bucket-\d+/[^/]*` + anyUUID + `-\d+\.[^/]*$`)},
+	{"a file of a DuckLake table", "", lazy.Compile(`/ducklake-` + anyUUID + `[^/]*$`)},
+	{"a file of a transactional Hive table", "", lazy.Compile(
 		`/(base_(0\d{6}|\d+_v\d{7,})|(delete_)?delta(_\d{7}){2}(_\d+)?(_v\d+)?)(/HIVE_UNION_SUBDIR_\d+)?/[^/]*$`)},
-	{"a file of a transactional Impala table", "", regexp.MustCompile(`/(base|delta_\d{1,7})_\d{1,7}/[^/]*_data\.\d+\.parq$`)},
-	{"a copy that is unfinished or left over", "", regexp.MustCompile(
+	{"a file of a transactional Impala table", "", lazy.Compile(`/(base|delta_\d{1,7})_\d{1,7}/[^/]*_data\.\d+\.parq$`)},
+	{"a copy that is unfinished or left over", "", lazy.Compile(
 		`(?i)(~|\.(_copying_|tmp|temp|gstmp|(file)?part|partial|part\.minio|(cr|op)?download|inprogress|bak|backup|orig|old)|` +
 			`\.parquet\.(` + anyUUID + `|[a-f][[:xdigit:]]{7}|\d+[a-f][[:xdigit:]]*|download/[^/]*))$`)},
 }
@@ -53,7 +53,7 @@ func (s *scanner) signs() map[string]bool {
 	}
 }
 
-var extendedName = regexp.MustCompile(`^(.*\.parquet)[^/]+$`)
+var extendedName = lazy.Compile(`^(.*\.parquet)[^/]+$`)
 
 // checkOrigins refuses a file that may be dead, unless the user has named it.
 func checkOrigins(files []inputFile, found []*description) error {
@@ -68,7 +68,7 @@ func checkOrigins(files []inputFile, found []*description) error {
 				return fmt.Errorf("%s seems to be %s: list the table's live files in a file, and pass @FILE", f.url, origin.what)
 			}
 		}
-		if m := extendedName.FindStringSubmatch(f.url); m != nil && isFile[m[1]] && !strings.HasSuffix(f.url, ".parquet") {
+		if m := extendedName().FindStringSubmatch(f.url); m != nil && isFile[m[1]] && !strings.HasSuffix(f.url, ".parquet") {
 			return fmt.Errorf("%s seems to be a copy that is unfinished or left over, of %s", f.url, m[1])
 		}
 	}
@@ -76,10 +76,10 @@ func checkOrigins(files []inputFile, found []*description) error {
 }
 
 var (
-	outputName = regexp.MustCompile(`^part-(at\d+-)?(\d+-){3,4}[0-9a-f]{16}(-depth(?P<depth>\d+)\.)?`)
-	jobsRecord = regexp.MustCompile(`(^|/)(_SUCCESS|_lockstep/[0-9a-f]{16}/log/.*)$`)
-	jobsID     = regexp.MustCompile(`^\{\s*"job":\s*"[0-9a-f]{16}"`)
-	writeID    = regexp.MustCompile(`-tid-(\d+)-`)
+	outputName = lazy.Compile(`^part-(at\d+-)?(\d+-){3,4}[0-9a-f]{16}(-depth(?P<depth>\d+)\.)?`)
+	jobsRecord = lazy.Compile(`(^|/)(_SUCCESS|_lockstep/[0-9a-f]{16}/log/.*)$`)
+	jobsID     = lazy.Compile(`^\{\s*"job":\s*"[0-9a-f]{16}"`)
+	writeID    = lazy.Compile(`-tid-(\d+)-`)
 
 	errUnfinished = errors.New("the output of a job that has not finished, or whose _SUCCESS is lost or cannot be read")
 )
@@ -105,11 +105,11 @@ func (s *stores) listedIn(ctx context.Context, directory string) ([]successEntry
 		return nil, err
 	}
 	var success struct{ Files []successEntry }
-	if jobsID.Match(text) && json.Unmarshal(text, &success) == nil {
+	if jobsID().Match(text) && json.Unmarshal(text, &success) == nil {
 		return success.Files, nil
 	}
 	work, err := s.list(ctx, directory+"/_lockstep")
-	if len(work) > 0 || jobsID.Match(text) {
+	if len(work) > 0 || jobsID().Match(text) {
 		err = fmt.Errorf("%s is %w", directory, errUnfinished)
 	}
 	return nil, err
@@ -137,7 +137,7 @@ func (s *stores) checkWhole(ctx context.Context, directory string, listed []succ
 func (s *stores) checkLocationsAmong(ctx context.Context, listing []inputFile, glob string) error {
 	seen := map[string]bool{}
 	for _, f := range listing {
-		record := jobsRecord.FindString(f.below)
+		record := jobsRecord().FindString(f.below)
 		below, directory := strings.TrimSuffix(f.below, record), strings.TrimSuffix(f.url, "/"+strings.TrimPrefix(record, "/"))
 		if record == "" || f.Object.Size == 0 || isSetAside(below) || seen[directory] {
 			continue
@@ -162,7 +162,7 @@ func (s *stores) checkLocationsAmong(ctx context.Context, listing []inputFile, g
 func (s *stores) onlyRefusedIn(ctx context.Context, directory string) bool {
 	there, err := s.list(ctx, directory)
 	for _, f := range there {
-		if jobsRecord.FindString(f.below) != f.below {
+		if jobsRecord().FindString(f.below) != f.below {
 			continue
 		}
 		job, _, isLog := strings.Cut(f.below, "/log/")
@@ -195,12 +195,12 @@ func mayReach(glob, location string) bool {
 // locationFor returns the location for which a file is named, or nothing.
 func locationFor(url string) string {
 	steps := strings.Split(url, "/")
-	m := outputName.FindStringSubmatch(steps[len(steps)-1])
+	m := outputName().FindStringSubmatch(steps[len(steps)-1])
 	if m == nil {
 		return ""
 	}
 	var depth int
-	_, _ = fmt.Sscan(m[outputName.SubexpIndex("depth")], &depth) // none is 0
+	_, _ = fmt.Sscan(m[outputName().SubexpIndex("depth")], &depth) // none is 0
 	root := len(steps) - 1 - depth
 	if root < 1 || len(parsePartition(steps[root:len(steps)-1])) != depth {
 		return ""
@@ -283,7 +283,7 @@ func (s *stores) liveOnDatabricks(ctx context.Context, directory string) (func(n
 		}
 	}
 	return func(name string) bool {
-		id := writeID.FindStringSubmatch(name)
+		id := writeID().FindStringSubmatch(name)
 		return !removed[name] && (added[name] || id == nil || !hasMarker[id[1]])
 	}, nil
 }

@@ -4,27 +4,28 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/lazy"
 )
 
 var (
-	nameWord = regexp.MustCompile(`(?s).[\pL\pN]*`)
+	nameWord = lazy.Compile(`(?s).[\pL\pN]*`)
 	// ownNumber is what a writer adds to the name of one of a table's files, for the next.
-	ownNumber = regexp.MustCompile(`^((_copy_|[._-])\d+)+$`)
+	ownNumber = lazy.Compile(`^((_copy_|[._-])\d+)+$`)
 	// randomID is in the names that a writer gives to one file only.
-	randomID  = regexp.MustCompile(`[0-9a-f]{16}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
-	valueStep = regexp.MustCompile(`[^/]*=[^/]*`)
-	anyNumber = regexp.MustCompile(`\d+`)
+	randomID  = lazy.Compile(`[0-9a-f]{16}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
+	valueStep = lazy.Compile(`[^/]*=[^/]*`)
+	anyNumber = lazy.Compile(`\d+`)
 )
 
 // shorterNames returns what a file or a directory may have been called before it was copied.
 func shorterNames(name string) (names []string) {
-	words := append(nameWord.FindAllString(name, -1), "")
+	words := append(nameWord().FindAllString(name, -1), "")
 	for end, word := range words {
 		rest := strings.Join(words[end:], "")
 		if after, spaced := strings.CutPrefix(rest, " "); spaced {
@@ -103,9 +104,9 @@ func (s *stores) checkOtherFolders(ctx context.Context, files []inputFile, found
 		partition, name string
 	}
 	as := func(i int, name string) identity {
-		return identity{files[i].Object.Size, found[i].tailHash, path.Join(valueStep.FindAllString(path.Dir(files[i].url), -1)...), name}
+		return identity{files[i].Object.Size, found[i].tailHash, path.Join(valueStep().FindAllString(path.Dir(files[i].url), -1)...), name}
 	}
-	shape := func(f inputFile) string { return anyNumber.ReplaceAllString(path.Dir(f.url), "0") }
+	shape := func(f inputFile) string { return anyNumber().ReplaceAllString(path.Dir(f.url), "0") }
 	byShape := map[identity]map[string]inputFile{}
 	var unnamed []int
 	for i, f := range files {

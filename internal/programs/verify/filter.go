@@ -3,10 +3,11 @@ package verify
 import (
 	"fmt"
 	"math/bits"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"lockstep/internal/lazy"
 )
 
 // A truth is a value of SQL's logic. AND is the lesser of two, and OR the greater.
@@ -29,10 +30,10 @@ type filter struct {
 }
 
 var (
-	lexeme      = regexp.MustCompile(`'(?:[^']|'')*'|"(?:[^"]|"")+"|[\d.]+(?:[eE][-+]?\d+)?|[\w$[:^ascii:]]+|[<>=!:]+|\S`)
-	plainName   = regexp.MustCompile(`^[A-Za-z_[:^ascii:]]`)
-	plainNumber = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?$`)
-	typeName    = regexp.MustCompile(`^(BLOB|BOOLEAN|DATE|DOUBLE|FLOAT|TIME|TIMESTAMP|TIMESTAMPTZ|UUID|VARCHAR)$`)
+	lexeme      = lazy.Compile(`'(?:[^']|'')*'|"(?:[^"]|"")+"|[\d.]+(?:[eE][-+]?\d+)?|[\w$[:^ascii:]]+|[<>=!:]+|\S`)
+	plainName   = lazy.Compile(`^[A-Za-z_[:^ascii:]]`)
+	plainNumber = lazy.Compile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?$`)
+	typeName    = lazy.Compile(`^(BLOB|BOOLEAN|DATE|DOUBLE|FLOAT|TIME|TIMESTAMP|TIMESTAMPTZ|UUID|VARCHAR)$`)
 
 	// relations say whether each holds of a value that is below a constant, equal to it, and above it.
 	relations = map[string][3]bool{
@@ -62,7 +63,7 @@ func parseFilter(text string, t *table) (_ filter, err error) {
 			err = cause.(filterError)
 		}
 	}()
-	p := &filterParser{filter: filter{rulers: map[int]*ruler{}}, table: t, text: text, spans: lexeme.FindAllStringIndex(text, -1)}
+	p := &filterParser{filter: filter{rulers: map[int]*ruler{}}, table: t, text: text, spans: lexeme().FindAllStringIndex(text, -1)}
 	p.root = p.disjunction()
 	p.require(len(p.spans) == 0, p.offset(), "expected AND or OR")
 	p.packRulers()

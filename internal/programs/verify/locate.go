@@ -9,10 +9,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
+	"lockstep/internal/lazy"
 	"lockstep/store"
 )
 
@@ -116,12 +116,12 @@ func (f inputFile) partitionAbove() []partitionValue {
 	return parsePartition(steps[first:])
 }
 
-var innermostBraces = regexp.MustCompile(`\{[^{}]*\}`)
+var innermostBraces = lazy.Compile(`\{[^{}]*\}`)
 
 // matches reports whether a glob matches a path, or a directory that it is in.
 // {a,b} stands for either, and the step ** for any number of directories.
 func matches(glob, path string) bool {
-	at := innermostBraces.FindStringIndex(glob)
+	at := innermostBraces().FindStringIndex(glob)
 	if at == nil {
 		return matchesSteps(strings.Split(glob, "/"), strings.Split(path, "/"))
 	}
@@ -153,16 +153,16 @@ func (t loggedTable) Error() string {
 // A logFormat is known by a directory at the table's root, and a file in that.
 type logFormat struct {
 	name, directory string
-	file            *regexp.Regexp
+	file            lazy.Regexp
 }
 
 var logFormats = []logFormat{
-	{"Delta Lake", "_delta_log", regexp.MustCompile(`.`)},
-	{"Apache Iceberg", "metadata", regexp.MustCompile(`^[^/]*\.metadata\.json(\.gz)?$`)},
-	{"Apache Hudi", ".hoodie", regexp.MustCompile(`^hoodie\.properties$`)},
-	{"Apache Paimon", "snapshot", regexp.MustCompile(`^snapshot-\d+$`)},
-	{"Spark's streaming sink", "_spark_metadata", regexp.MustCompile(`.`)},
-	{unfinished, "_temporary", regexp.MustCompile(`.`)},
+	{"Delta Lake", "_delta_log", lazy.Compile(`.`)},
+	{"Apache Iceberg", "metadata", lazy.Compile(`^[^/]*\.metadata\.json(\.gz)?$`)},
+	{"Apache Hudi", ".hoodie", lazy.Compile(`^hoodie\.properties$`)},
+	{"Apache Paimon", "snapshot", lazy.Compile(`^snapshot-\d+$`)},
+	{"Spark's streaming sink", "_spark_metadata", lazy.Compile(`.`)},
+	{unfinished, "_temporary", lazy.Compile(`.`)},
 }
 
 // unfinished counts even beside a _SUCCESS, which an append leaves in place.

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"math"
 	"math/big"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/lazy"
 )
 
 // An ownersField is a column, or a part of one, in the schema that a list's #schema line gives its table.
@@ -35,10 +36,10 @@ func cutSchema(list []string) (schema []ownersField, files []string, err error) 
 	return schema, list[1:], err
 }
 
-var typeWithNumbers = regexp.MustCompile(`^(?:fixed\((\d+)\)|decimal\((\d+),(\d+)\))$`)
+var typeWithNumbers = lazy.Compile(`^(?:fixed\((\d+)\)|decimal\((\d+),(\d+)\))$`)
 
 func ownersType(name string) (valueType, bool) {
-	if m := typeWithNumbers.FindStringSubmatch(name); m != nil {
+	if m := typeWithNumbers().FindStringSubmatch(name); m != nil {
 		size, _ := strconv.Atoi(m[1] + m[2])
 		if scale, err := strconv.Atoi(m[3]); err == nil {
 			return decimalType(size, scale)

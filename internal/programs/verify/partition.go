@@ -2,13 +2,14 @@ package verify
 
 import (
 	"encoding/hex"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/lazy"
 )
 
 // A partitionValue is what a column holds in every row of a file.
@@ -21,10 +22,10 @@ type partitionValue struct {
 	AsStored bool `json:"as_stored,omitempty"`
 }
 
-var escape = regexp.MustCompile(`%[[:xdigit:]]{2}`)
+var escape = lazy.Compile(`%[[:xdigit:]]{2}`)
 
 func unescape(text string) string {
-	return escape.ReplaceAllStringFunc(text, func(e string) string {
+	return escape().ReplaceAllStringFunc(text, func(e string) string {
 		b, _ := hex.DecodeString(e[1:]) // the expression lets only digits through
 		return string(b)
 	})

@@ -6,13 +6,14 @@ import (
 	"encoding/hex"
 	"math"
 	"math/big"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/lazy"
 )
 
 // A scalar is a value in the form in which a filter compares it. Only one field is set.
@@ -111,7 +112,7 @@ const numberType = "DECIMAL"
 
 func (c constant) isDouble() bool { return c.typeName == "DOUBLE" }
 
-var byteEscape = regexp.MustCompile(`\\x([[:xdigit:]]{2})`)
+var byteEscape = lazy.Compile(`\\x([[:xdigit:]]{2})`)
 
 // valueFor is not ok if DuckDB would not compare the constant with the column, or
 // would first round it or the column in a way that is not followed here.
@@ -142,7 +143,7 @@ func (c constant) valueFor(column node, asDouble bool) (_ scalar, ok bool) {
 		id, err := hex.DecodeString(strings.ReplaceAll(c.text, "-", ""))
 		return scalar{bytes: id}, err == nil && len(id) == 16 && is("UUID")
 	case column.Logical == "" || column.Logical == "BSON":
-		return scalar{bytes: []byte(unescape(byteEscape.ReplaceAllString(strings.ReplaceAll(c.text, "%", "%25"), "%$1")))}, is("BLOB")
+		return scalar{bytes: []byte(unescape(byteEscape().ReplaceAllString(strings.ReplaceAll(c.text, "%", "%25"), "%$1")))}, is("BLOB")
 	case slices.Contains([]string{"STRING", "ENUM", "JSON"}, column.Logical):
 		return scalar{bytes: []byte(c.text)}, is("VARCHAR")
 	}

@@ -6,13 +6,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/lazy"
 )
 
 // statistics are what a footer claims of a chunk. Readers skip row groups by
@@ -113,11 +114,11 @@ func (s *scanner) mayHoldOnly(p partitionValue) bool {
 	})
 }
 
-var spelledTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:[ T](\d\d)(:\d\d)?(:[\d.]+)?)?(Z| UTC|([-+]\d\d):?(\d\d)?)?$`)
+var spelledTime = lazy.Compile(`^(\d{4}-\d\d-\d\d)(?:[ T](\d\d)(:\d\d)?(:[\d.]+)?)?(Z| UTC|([-+]\d\d):?(\d\d)?)?$`)
 
 // isOtherTime reports whether a bound cannot be the time in a path. One with no zone is in UTC.
 func isOtherTime(text string, bound []byte, t valueType) bool {
-	m := spelledTime.FindStringSubmatch(text)
+	m := spelledTime().FindStringSubmatch(text)
 	if m == nil || len(bound) != 8 {
 		return false
 	}

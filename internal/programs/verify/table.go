@@ -6,11 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/parquet-go/parquet-go/format"
+
+	"lockstep/internal/lazy"
 )
 
 // requestsAtOnce is for work that waits on the store and not on a core.
@@ -152,8 +153,8 @@ func (t *table) checkNullWord() error {
 
 var (
 	// hiddenStep finds a name that begins with a dot, or with an underscore and has no equals sign.
-	hiddenStep  = regexp.MustCompile(`(^|/)(\.|_[^=/]*(/|$))`)
-	parquetName = regexp.MustCompile(`(?i)\.(parquet|parq|pq)$`)
+	hiddenStep  = lazy.Compile(`(^|/)(\.|_[^=/]*(/|$))`)
+	parquetName = lazy.Compile(`(?i)\.(parquet|parq|pq)$`)
 )
 
 // isSetAside reports whether a path below a table's root is, by convention, no part of the table.

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lockstep/internal/lazy"
 	"lockstep/store"
 )
 
@@ -40,7 +40,7 @@ type reading struct {
 	writes         uint64
 }
 
-var testFile = regexp.MustCompile(`/(tests?/|conftest\.py$)`)
+var testFile = lazy.Compile(`/(tests?/|conftest\.py$)`)
 
 // readAll reads the libraries at some places. Pandas and all that it may import take a second of CPU
 // time, so a reading is kept in the user's cache, if there is one, for as long as its stamp holds.

@@ -4,18 +4,19 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"lockstep/internal/lazy"
 )
 
 // Python is not parsed. To find a name too many does little harm.
 var (
-	importStatement = regexp.MustCompile(`(?m)(?:^|[;:\x{feff}\r])[ \t\f]*(?:from[ \t]+([\pL\pN_]+)|import[ \t]+([\pL\pN_., \t]+))`)
+	importStatement = lazy.Compile(`(?m)(?:^|[;:\x{feff}\r])[ \t\f]*(?:from[ \t]+([\pL\pN_]+)|import[ \t]+([\pL\pN_., \t]+))`)
 	// The next two are given the text from one byte before one of the loadingWords.
-	importCall     = regexp.MustCompile(`^(?s:.?)(?:import_module|__import__|run_module|resources\.\w+|get_data)\(\s*['"]([\pL\pN_.]+)['"]\s*[,)]`)
-	computedImport = regexp.MustCompile(`^(?s:.?)(?:(?:import_module|__import__|run_module|run_path|spec_from_file_location|SourceFileLoader)(?:\(| +as )|\bexec\()`)
+	importCall     = lazy.Compile(`^(?s:.?)(?:import_module|__import__|run_module|resources\.\w+|get_data)\(\s*['"]([\pL\pN_.]+)['"]\s*[,)]`)
+	computedImport = lazy.Compile(`^(?s:.?)(?:(?:import_module|__import__|run_module|run_path|spec_from_file_location|SourceFileLoader)(?:\(| +as )|\bexec\()`)
 	loadingWords   = []string{"import_module", "__import__", "run_module", "run_path", "resources.", "get_data(", "spec_from_file_location", "SourceFileLoader", "exec("}
 )
 
@@ -27,7 +28,7 @@ func Imports(text string) (imported []string, computes bool) {
 	text = strings.ReplaceAll(strings.ReplaceAll(text, "\\\n", " "), "\\\r\n", " ")
 	// The patterns are slow, and pandas has 20 MB of source. So they get only the lines that can match.
 	for _, line := range linesWith(text, "import") {
-		for _, match := range importStatement.FindAllStringSubmatch(line, -1) {
+		for _, match := range importStatement().FindAllStringSubmatch(line, -1) {
 			for name := range strings.FieldsSeq(strings.ReplaceAll(match[1]+match[2], ",", " ")) {
 				top, _, _ := strings.Cut(name, ".")
 				imported = append(imported, top)
@@ -37,7 +38,7 @@ func Imports(text string) (imported []string, computes bool) {
 	for _, word := range loadingWords {
 		for before, rest, found := strings.Cut(text, word); found; before, rest, found = strings.Cut(rest, word) {
 			call := before[max(len(before)-1, 0):] + word + rest[:min(len(rest), longestCall)]
-			if match := importCall.FindStringSubmatch(call); match != nil {
+			if match := importCall().FindStringSubmatch(call); match != nil {
 				top, _, _ := strings.Cut(match[1], ".")
 				imported = append(imported, top)
 			} else {

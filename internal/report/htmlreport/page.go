@@ -18,15 +18,17 @@ import (
 //go:embed page.html
 var source string
 
-var page = template.Must(template.New("page").Funcs(template.FuncMap{
-	"bytes":   display.Bytes,
-	"routes":  display.Routes,
-	"count":   func(n int, noun string) string { return display.Count(int64(n), noun) },
-	"count64": display.Count,
-	"seconds": seconds,
-	"ranks":   func(ranks []wire.Rank) string { return display.Numbered("rank", ranks) },
-	"px":      func(x float64) string { return fmt.Sprintf("%.1f", x) },
-}).Parse(source))
+func page() *template.Template {
+	return template.Must(template.New("page").Funcs(template.FuncMap{
+		"bytes":   display.Bytes,
+		"routes":  display.Routes,
+		"count":   func(n int, noun string) string { return display.Count(int64(n), noun) },
+		"count64": display.Count,
+		"seconds": seconds,
+		"ranks":   func(ranks []wire.Rank) string { return display.Numbered("rank", ranks) },
+		"px":      func(x float64) string { return fmt.Sprintf("%.1f", x) },
+	}).Parse(source))
+}
 
 func seconds(s float64) string { return fmt.Sprintf("%.2f s", s) }
 
@@ -37,7 +39,7 @@ const maxRows = 25
 func Write(w io.Writer, r *report.Report) error {
 	barriers := barriersOf(r)
 	cost := r.Cost()
-	return page.Execute(w, map[string]any{
+	return page().Execute(w, map[string]any{
 		"Report":    r,
 		"Cost":      display.Dollars(cost.Dollars()),
 		"Inputs":    inputsOf(r),

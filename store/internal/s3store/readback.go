@@ -5,18 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"regexp"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"lockstep/internal/lazy"
 	"lockstep/store/contract"
 	"lockstep/store/internal/backend"
 	"lockstep/store/internal/request"
 )
 
 // Other names under amazonaws.com are those of machines and load balancers, on which anyone may run a server.
-var isAmazonsHost = regexp.MustCompile(`(^|\.)s3(-fips|-accelerate)?(\.dualstack)?([.-][a-z]{2}(-[a-z]+)+-\d+)?(\.vpce)?\.amazonaws\.com(\.cn)?$`).MatchString
+var isAmazonsHost = lazy.Compile(`(^|\.)s3(-fips|-accelerate)?(\.dualstack)?([.-][a-z]{2}(-[a-z]+)+-\d+)?(\.vpce)?\.amazonaws\.com(\.cn)?$`).MatchString
 
 // isAmazons reports whether an endpoint, which is nil unless one was set, is Amazon's own S3.
 func isAmazons(endpoint *string) bool {
