@@ -7,6 +7,8 @@
 package build
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -88,22 +90,45 @@ func Of(executable string) (string, error) {
 
 // OfLibrary returns the Library for Lockstep's source, whose tests do not count.
 func OfLibrary(source fs.FS) (string, error) {
-	sum, file, buffer := xxh3.New(), xxh3.New(), make([]byte, 32<<10)
-	err := fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || strings.HasSuffix(name, "_test.go") {
-			return err
+	h := sourceHasher{source: source, sum: xxh3.New()}
+	err := h.addDirectory("")
+	return digits(h.sum), err
+}
+
+// Every process hashes a thousand files as it starts. So a sourceHasher has one buffer for
+// all, and does without fs.WalkDir and package fmt, which took a third of the time.
+type sourceHasher struct {
+	source fs.FS
+	sum    *xxh3.Hasher
+	text   bytes.Buffer
+}
+
+// addDirectory adds the files below a prefix, which is empty or ends with a slash.
+func (h *sourceHasher) addDirectory(prefix string) error {
+	entries, err := fs.ReadDir(h.source, cmp.Or(strings.TrimSuffix(prefix, "/"), "."))
+	for i := 0; i < len(entries) && err == nil; i++ {
+		if name := entries[i].Name(); entries[i].IsDir() {
+			err = h.addDirectory(prefix + name + "/")
+		} else if !strings.HasSuffix(name, "_test.go") {
+			err = h.addFile(prefix + name)
 		}
-		f, err := source.Open(name) // Every process does this, and copies of all files would be megabytes of garbage.
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		file.Reset()
-		_, err = io.CopyBuffer(file, f, buffer)
-		fmt.Fprintf(sum, "%q %x\n", name, file.Sum128().Bytes())
+	}
+	return err
+}
+
+func (h *sourceHasher) addFile(name string) error {
+	f, err := h.source.Open(name)
+	if err != nil {
 		return err
-	})
-	return digits(sum), err
+	}
+	defer f.Close()
+	h.text.Reset()
+	h.text.WriteString(name)
+	h.text.WriteByte(0)
+	_, err = h.text.ReadFrom(f)
+	hash := xxh3.Hash128(h.text.Bytes()).Bytes()
+	_, _ = h.sum.Write(hash[:])
+	return err
 }
 
 func digits(sum *xxh3.Hasher) string { return fmt.Sprintf("%x", sum.Sum128().Bytes()) }

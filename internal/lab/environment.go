@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -71,7 +72,7 @@ func (sv *supervisor) environment(extra []string) (env environment, err error) {
 	for _, name := range []string{"HTTP_PROXY", "http_proxy"} {
 		delete(env, name)
 	}
-	endpoint, err := url.Parse(cmp.Or(env["AWS_ENDPOINT_URL_S3"], env["AWS_ENDPOINT_URL"], store.Server(context.Background())))
+	endpoint, err := url.Parse(cmp.Or(env["AWS_ENDPOINT_URL_S3"], env["AWS_ENDPOINT_URL"], configuredServer()))
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +90,9 @@ func (sv *supervisor) environment(extra []string) (env environment, err error) {
 	}
 	return env, err
 }
+
+// configuredServer reads the user's settings for AWS, which may name a bundle of certificates, once for all services.
+var configuredServer = sync.OnceValue(func() string { return store.Server(context.Background()) })
 
 // workerThreads returns a worker's GOMAXPROCS.
 func (sv *supervisor) workerThreads() int {

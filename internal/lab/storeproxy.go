@@ -3,10 +3,13 @@
 package lab
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"os"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"lockstep/internal/lab/forward"
 )
@@ -35,20 +38,43 @@ func (sv *supervisor) storeProxy(kind, target string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if kind == tcpProxyPart {
+		err = sv.startProxy(kind, target, socket)
+	} else { // Every lab has this one, and a job on directories never connects to it.
+		go func() {
+			awaitConnection(socket)
+			logError("forwarding to the store", sv.startProxy(kind, target, socket))
+		}()
+	}
+	if err != nil {
+		return "", err
+	}
+	sv.storeProxies[kind+target] = l.Addr().String()
+	return l.Addr().String(), nil
+}
+
+// awaitConnection returns once a listening socket has one to accept.
+func awaitConnection(socket *os.File) {
+	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll([]unix.PollFd{{Fd: int32(socket.Fd()), Events: unix.POLLIN}}, -1)
+	}
+}
+
+// startProxy starts the processes that serve a listening socket, and closes that.
+func (sv *supervisor) startProxy(kind, target string, socket *os.File) error {
 	defer socket.Close()
 	self, fd := Command{Args: []string{"lab", kind, target}}, socket.Fd()
 	if err := self.resolve(); err != nil {
-		return "", err
+		return err
 	}
 	for range 1 + sv.config.Workers/workersPerProxyProcess {
 		p := &process{}
 		if err := sv.start(p, self, []string{partVariable + "=" + kind}, fd); err != nil {
-			return "", err
+			return err
 		}
 		go sv.watch(p)
 	}
-	sv.storeProxies[kind+target] = l.Addr().String()
-	return l.Addr().String(), nil
+	return nil
 }
 
 // serveStoreProxy serves the listener that this process was started with.
