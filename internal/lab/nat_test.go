@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"net/url"
 	"os"
 	"strings"
 	"sync"
@@ -152,6 +153,25 @@ func TestOnlyTheStoreIsReachableOutside(t *testing.T) {
 		}
 		if _, err := p.dial(0, netip.MustParseAddrPort("203.0.113.1:80"), soon, nil); !errors.Is(err, syscall.ENETUNREACH) {
 			t.Errorf("a connection to the outside got %v, want no route", err)
+		}
+	}
+}
+
+func TestAStoreWithTLSIsReachedThroughATunnel(t *testing.T) {
+	t.Parallel()
+	store := httptest.NewTLSServer(http.NotFoundHandler())
+	defer store.Close()
+	s := start(t, lab.Config{Worker: lab.Command{Env: []string{"AWS_ENDPOINT_URL_S3=" + store.URL}}})
+	for _, p := range []*puppet{s.worker(), s.worker()} { // The first one's connection starts the tunnel's process.
+		tunnel, err := url.Parse(p.do("getenv HTTPS_PROXY"))
+		check(t, err)
+		transport := store.Client().Transport.(*http.Transport).Clone()
+		transport.Proxy, transport.DialContext = http.ProxyURL(tunnel), (&net.Dialer{Control: p.swap(nil)}).DialContext
+		answer, err := (&http.Client{Transport: transport, Timeout: time.Minute}).Get(store.URL)
+		check(t, err)
+		check(t, answer.Body.Close())
+		if answer.StatusCode != http.StatusNotFound {
+			t.Errorf("the store's answer came as %s", answer.Status)
 		}
 	}
 }
