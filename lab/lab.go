@@ -145,7 +145,9 @@ func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*r
 		return nil, err
 	}
 	defer stopModel()
-	s.BehindNAT = l.SubmitterNAT
+	if s.BehindNAT = l.SubmitterNAT; s.Config.Ranks == 1 && !s.BehindNAT {
+		s.Relays = 0 // There is no pair to connect, and they are a quarter of what it costs to start such a job.
+	}
 	return s.Supervise(ctx, func(stdout io.Writer) (submit.ClosingSite, error) {
 		config.Events, config.Stderr, config.Worker.Env = stdout, s.Progress, append(config.Worker.Env, env...)
 		started, err := lab.Start(config)
