@@ -162,6 +162,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [fresh-memory](fresh-memory.md): a worker asks for huge pages, and a small share gets small batches, since touching memory is its main cost.
 - [cpu-profile](cpu-profile.md): where a join's CPU goes. Its ratio to DuckDB hangs on whether the host has taken free memory back.
 - [cpu-of-queries](cpu-of-queries.md): what every job paid before its first row, when to collect garbage, and what is left of the gap to DuckDB.
+- [starting-a-job](starting-a-job.md): what fifteen processes did before the first row, and why busy neighbours raise the CPU of DuckDB as they do ours.
 - [what-a-table-is](what-a-table-is.md): a file or a column is read, reported or refused, and metadata is rebuilt column by column.
 - [committed-files](committed-files.md): a table is its committed files or is refused, and a file's name says where the record is, so a plain table pays nothing.
 - [tables-from-python](tables-from-python.md): a list declares what Delta and Iceberg keep apart from their files, and what it cannot declare is refused.
