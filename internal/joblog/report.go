@@ -76,7 +76,7 @@ func (h *History) Count(kind report.IncidentKind) map[wire.Rank]int {
 
 // Unreplaced returns the ranks that have lost a worker in this run, and have no replacement in the log since.
 func (h *History) Unreplaced() map[wire.Rank]bool {
-	ranks, floors, saved := map[wire.Rank]bool{}, map[wire.Rank]wire.Incarnation{}, false
+	ranks, floors, worked := map[wire.Rank]bool{}, map[wire.Rank]wire.Incarnation{}, map[wire.Rank]bool{}
 	for _, e := range h.Entries {
 		for _, i := range e.Incidents {
 			if i.Kind == report.Replacement {
@@ -86,15 +86,21 @@ func (h *History) Unreplaced() map[wire.Rank]bool {
 		for _, floor := range e.Floors {
 			// A takeover bars all earlier epochs from a rank, also if that has never had a worker.
 			evicted := floor.Incarnation != wire.NewIncarnation(floor.Incarnation.Epoch(), 0)
-			if floor.Incarnation > floors[floor.Rank] && (evicted || saved) {
+			if floor.Incarnation > floors[floor.Rank] && (evicted || worked[floor.Rank]) {
 				ranks[floor.Rank] = true
 			}
 			floors[floor.Rank] = max(floors[floor.Rank], floor.Incarnation)
 		}
-		saved = saved || e.Save != nil
+		if e.Save != nil {
+			for r, c := range e.Save.Checkpoints {
+				if !c.Closed {
+					worked[wire.Rank(r)] = true
+				}
+			}
+		}
 		if e.Takeover != nil && e.Takeover.Resumed {
 			clear(ranks)
-			saved = false
+			clear(worked)
 		}
 	}
 	return ranks

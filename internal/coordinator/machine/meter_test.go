@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 )
 
@@ -136,6 +137,31 @@ func TestARanksFirstWorkerIsNoReplacementHoweverManyCoordinatorsCameBeforeIt(t *
 		s.arrive(1, 0)
 		if got := s.Report().Replacements; got != 0 || s.Connected() != 1 {
 			t.Errorf("%s, %d workers are %d replacements", name, s.Connected(), got)
+		}
+	}
+}
+
+func TestAFirstWorkerThatComesAfterASaveAndATakeoverIsNoReplacement(t *testing.T) {
+	s := newEmptyHarness(t, 3).needing(1)
+	s.arrive(1, 0)
+	s.arrive(2, 1)
+	s.finish(1, 2)
+	s.pass(startGrace+TickInterval, []Conn{1, 2}, nil)
+	s.save()
+	var late wire.Incarnation
+	for takeovers := 1; takeovers <= 3; takeovers++ {
+		s = s.takeOver()
+		s.reconnect(1, 0, first(0))
+		s.reconnect(2, 1, first(1))
+		if late == 0 {
+			s.pass(ReconnectGrace+TickInterval, []Conn{1, 2}, nil)
+			s.arrive(3, 2)
+			late = s.ranks[2].incarnation
+		} else {
+			s.reconnect(3, 2, late)
+		}
+		if s.Tick(); s.Report().Replacements != 0 || s.Connected() != 3 {
+			t.Errorf("after %d takeovers, %d workers are %d replacements", takeovers, s.Connected(), s.Report().Replacements)
 		}
 	}
 }
