@@ -111,10 +111,20 @@ func (j oneRound) requireLocalCost(s *harness, result trial.Result, stalled ...i
 		if left.Round == j.round && left.Reason == "late" && slices.Contains(stalled, left.Rank) {
 			continue
 		}
-		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 {
+		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 && !s.wasFlushedAsItCame(left.Rank) {
 			s.Errorf("a healthy rank left its work: %+v", left)
 		}
 	}
+}
+
+// wasFlushedAsItCame reports whether the gateways forgot their mappings before a rank's first worker had started.
+// That worker may have been waiting for the coordinator's answer, which then never comes.
+func (s *harness) wasFlushedAsItCame(rank int) bool {
+	events := s.events()
+	flush := slices.IndexFunc(events, func(e promises.Event) bool { return e.Kind == "fault" && e.Reason == "flush" })
+	return flush >= 0 && !slices.ContainsFunc(events, func(e promises.Event) bool {
+		return e.Kind == "started" && e.Rank == rank && e.Time.Before(events[flush].Time)
+	})
 }
 
 // A hit is what one fault did to one process. It is felt from a round, and to that in which the victim was evicted, if it was.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 
+	"lockstep/internal/coordinator/detector"
 	"lockstep/internal/coordinator/machine"
 	"lockstep/test/promises"
 )
@@ -13,13 +14,17 @@ import (
 var (
 	shortOfCPU = on("shuffled", 2, `"do": "throttle", "cores": 0.01, "ranks": [2]`)
 	slowLink   = on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [2]`)
-	lossyLink  = on("shuffled", 2, `"do": "lose", "loss": 0.2, "ranks": [2]`)
+	lossyLink  = on("shuffled", 2, `"do": "lose", "loss": 0.2, "ranks": [2], "from": ["peers", "store"]`)
+	// In a few runs of a thousand this loses a heartbeat five times in a row, which no coordinator can tell from a freeze.
+	lossyToAll = on("shuffled", 2, `"do": "lose", "loss": 0.2, "ranks": [2]`)
 )
 
 var stragglerFaults = map[string]scenario{
 	"a-straggler-short-of-cpu":    worksAround(shortOfCPU),
 	"a-straggler-on-a-slow-link":  worksAround(slowLink),
 	"a-straggler-on-a-lossy-link": worksAround(lossyLink),
+
+	"a-straggler-whose-heartbeats-are-lost-too": worksAround(lossyToAll),
 	// So many are late only once they have taken about eight times as long as the healthy ones.
 	"half-are-stragglers": {s3: true, calm: true, slow: true, needsCores: true, script: goOnWithoutTheSlowHalf,
 		faults: []string{on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [1, 2, 5, 6]`)}},
@@ -35,11 +40,19 @@ func evictions(events []promises.Event) []promises.Event {
 	return slices.DeleteFunc(events, func(e promises.Event) bool { return e.Kind != "evicted" })
 }
 
+// wasSilenced reports whether only rank 2 lost a worker, and that since the coordinator heard nothing of it.
+func wasSilenced(evicted []promises.Event) bool {
+	return len(evicted) == 1 && evicted[0].Rank == 2 && (evicted[0].Reason == detector.Frozen || evicted[0].Reason == detector.Gone)
+}
+
 // worksAround requires that others do the slow worker's work, both what it serves and its own share, and that nobody is replaced.
 func worksAround(fault string) scenario {
 	return scenario{s3: true, flags: cloud, faults: []string{fault}, script: func(s *harness) {
 		result := s.succeed(s.start())
-		if evicted := evictions(s.events()); len(evicted) > 0 {
+		switch evicted := evictions(s.events()); {
+		case fault == lossyToAll && wasSilenced(evicted):
+			return
+		case len(evicted) > 0:
 			s.Errorf("evicted: %+v", evicted)
 		}
 		if won(result, 0, 2, "") == 0 || !s.hasLeft(0, 2) {
