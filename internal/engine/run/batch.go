@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/data/table"
 	"lockstep/internal/engine/op"
 	"lockstep/internal/engine/op/lookup"
 	"lockstep/internal/engine/op/scan"
@@ -49,7 +50,27 @@ func (s *rankRound) ownBatch(ctx context.Context, at int) *batch {
 	for _, m := range s.share.Morsels[at] {
 		tasks = append(tasks, plan.Deal{Share: s.rank, Morsel: m})
 	}
-	return s.newBatch(ctx, at, tasks, true, s.fetcher)
+	b := s.newBatch(ctx, at, tasks, true, s.fetcher)
+	b.source.Keeps = b.leaves
+	return b
+}
+
+// leaves reports whether one of the rank's own morsels is left to the next round, since this one has been wound up before it was begun.
+func (b *batch) leaves(morsel split.Span) bool {
+	left, _ := b.orders.hold(func(o *plan.Orders) bool {
+		return o.WindUp && b.next < len(b.tasks) && (morsel.From > b.tasks[b.next].Morsel.From || morsel == b.tasks[b.next].Morsel.Span && !b.writing)
+	})
+	return left
+}
+
+// unused returns what has been fetched for the morsels that it leaves. The next round is likely to give the rank those rows again.
+func (b *batch) unused() (downloads []table.Download) {
+	for _, t := range b.tasks {
+		if b.leaves(t.Morsel.Span) {
+			downloads = append(downloads, b.source.Fetched(t.Morsel.Span)...)
+		}
+	}
+	return downloads
 }
 
 // takeMorsels does those that the rank is dealt. While the last are uploaded, the next are read.

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"lockstep"
+	"lockstep/internal/data/table"
 	"lockstep/internal/engine/ask"
 	"lockstep/internal/engine/bucket"
 	"lockstep/internal/engine/op/lookup"
@@ -47,6 +48,8 @@ type worker struct {
 	lastBroadcasts map[int]*broadcastSet
 	// fetched returns once the last round's downloads have ended.
 	fetched func()
+	// unused is what those have brought for rows that it did not come to.
+	unused []table.Download
 }
 
 // A rankRound is one rank's part in one round.
@@ -127,10 +130,11 @@ func (s *rankRound) open() (err error) {
 		s.fetched()
 	}
 	if s.tables == nil || s.epoch != s.Epoch {
-		s.epoch, s.tables, s.pieces, s.asked = s.Epoch, map[string]*scan.Table{}, shuffle.NewCache(s.round.Memory()), nil
+		s.epoch, s.tables, s.pieces, s.asked, s.unused = s.Epoch, map[string]*scan.Table{}, shuffle.NewCache(s.round.Memory()), nil, nil
 		s.forgetSets()
 	}
 	s.newcomer, s.fetcher = s.LateStart > 0 && s.round.Elapsed() > s.LateStart || s.round.Replaying(), s.newFetcher()
+	s.fetcher.Had, s.unused = s.unused, nil
 	s.asker.Planned, s.asker.Latency = s.Takes, s.round.Latency
 	return s.openQuery()
 }

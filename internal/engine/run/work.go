@@ -82,6 +82,9 @@ func (s *rankRound) work(ctx context.Context) error {
 		return err
 	})
 	err := cmp.Or(running.Wait(), ctx.Err())
+	if rows != nil {
+		s.unused = rows.unused()
+	}
 	if successor, _ := s.orders.hold(func(o *plan.Orders) bool { return o.Successor }); successor || s.newcomer {
 		s.result.Left = cmp.Or(s.result.Left, plan.Replaced)
 	}

@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"lockstep/internal/engine/plan"
@@ -24,6 +25,8 @@ type Table struct {
 	// Open is a pass that some buckets still lack. No other rows of the table are planned until they have it.
 	Open    *Pass
 	Covered plan.Ranges
+	// Stopped has, by rank, the first row of its share that the last round has left, or -1. It may have fetched the next, so it should get those again.
+	Stopped []int64 `json:",omitempty"`
 
 	Outcomes plan.Outcomes
 	// Passed is as in a plan.Count.
@@ -47,16 +50,54 @@ func hasRows(spans []split.Span) bool {
 // attend divides the remaining rows among the ranks that are present.
 func (t *Table) attend(ranks int, present []int) {
 	var parts []split.Span
+	stoppedAt := t.stops(ranks, present)
 	if t.Rounds == 0 {
 		parts = t.source.Splits(len(present))
 	} else {
-		parts = t.divide(plan.RangesOf(t.Splits...).Spans(), len(present))
+		parts = t.divide(cutAt(plan.RangesOf(t.Splits...).Spans(), slices.Sorted(maps.Keys(stoppedAt))), len(present))
 	}
 	owned := min(len(parts), len(present))
 	t.Splits = append(make([]split.Span, ranks), parts[owned:]...)
-	for i, part := range parts[:owned] {
-		t.Splits[present[i*len(present)/owned]] = part
+	var others []split.Span
+	for _, part := range parts[:owned] {
+		if rank, ok := stoppedAt[part.From]; ok && part.Rows() > 0 {
+			t.Splits[rank] = part
+		} else {
+			others = append(others, part)
+		}
 	}
+	free := slices.DeleteFunc(slices.Clone(present), func(rank int) bool { return t.Splits[rank].Rows() > 0 })
+	for i, part := range others {
+		t.Splits[free[i*len(free)/len(others)]] = part
+	}
+}
+
+// stops returns the ranks that should go on where they Stopped, by that row. If many have gone, it matters more to divide the rows evenly.
+func (t *Table) stops(ranks int, present []int) map[int64]int {
+	const fewAway = 8 // one in so many
+	stops := map[int64]int{}
+	if len(t.Stopped) != ranks || ranks-len(present) > ranks/fewAway {
+		return stops
+	}
+	for _, rank := range present {
+		if row := t.Stopped[rank]; row >= 0 {
+			stops[row] = rank
+		}
+	}
+	return stops
+}
+
+// cutAt cuts spans at some rows. Both are in order.
+func cutAt(spans []split.Span, rows []int64) (cut []split.Span) {
+	for _, s := range spans {
+		for ; len(rows) > 0 && rows[0] < s.To; rows = rows[1:] {
+			if rows[0] > s.From {
+				cut, s.From = append(cut, split.Span{From: s.From, To: rows[0]}), rows[0]
+			}
+		}
+		cut = append(cut, s)
+	}
+	return cut
 }
 
 // Helpers is the most ranks that one rank's rows are spread over. Each costs a

@@ -161,7 +161,7 @@ func (t *taker) keep(at int, chosen []*Seal) (sum plan.Count) {
 
 func (t *taker) takeScan() error {
 	at, probe := t.Planned.find(plan.Scanning), &t.Tables[skew.Probe]
-	if at < 0 {
+	if probe.Stopped = nil; at < 0 {
 		return nil
 	}
 	chosen, rows := t.choose(at, nil)
@@ -181,7 +181,14 @@ func (t *taker) takeScan() error {
 		return errors.New("the morsels that were looked up are not those that were sealed")
 	}
 	probe.Outcomes.Add(t.keep(at, chosen).Outcomes)
-	probe.remove(rows)
+	if probe.remove(rows); len(rows) > 0 && probe.Unread() {
+		probe.Stopped = slices.Repeat([]int64{-1}, t.Ranks)
+		for rank := range probe.Stopped {
+			if left := plan.RangesOf(t.Planned.Slices[skew.Probe][rank]).Without(rows).Spans(); len(left) > 0 {
+				probe.Stopped[rank] = left[0].From
+			}
+		}
+	}
 	return probe.cover(rows)
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockstep"
@@ -52,7 +53,10 @@ type Input struct {
 	view  *parquet.View
 	held  *table.Held // in its place, for text
 	err   error
-	room  *memory.Reservation
+	// had is what an earlier round has fetched of it, until its own fetch begins. fetched is all of it, as long as it has a view.
+	had     []table.Download
+	fetched atomic.Pointer[table.Download]
+	room    *memory.Reservation
 	// wanted ends when a scan first asks for it.
 	wanted context.Context
 	want   func()
@@ -93,6 +97,7 @@ func Release(inputs ...*Input) {
 	for _, in := range inputs {
 		if in.view != nil || in.held != nil {
 			in.view, in.held = nil, nil
+			in.fetched.Store(nil)
 			in.room.Release()
 		}
 	}
@@ -109,6 +114,8 @@ type Fetcher struct {
 	Room int64
 	// LinkRate is zero if it is not known. All that there is room for is then asked for at once.
 	LinkRate, LinkBurst int64
+	// Had is what the last round has fetched and not used. Inputs take what they can of it, and Start lets go of the rest.
+	Had []table.Download
 
 	inputs  []*Input
 	due     time.Time // when all requests so far should have ended, with leastLinkUse
@@ -139,6 +146,7 @@ func (f *Fetcher) Add(ctx context.Context, inputs []*Input) {
 	for _, in := range inputs {
 		if in.Bytes > 0 {
 			in.ctx, f.inputs = ctx, append(f.inputs, in)
+			in.had = table.Within(f.Had, in.File, in.Offset, in.Offset+in.Bytes)
 		}
 	}
 }
@@ -146,6 +154,7 @@ func (f *Fetcher) Add(ctx context.Context, inputs []*Input) {
 // Start begins to fetch. The caller must end the inputs' contexts, and then call wait.
 func (f *Fetcher) Start() (wait func()) {
 	var running sync.WaitGroup
+	f.Had = nil
 	running.Go(func() {
 		f.arrived, f.due = make(chan arrival, len(f.inputs)), time.Now()
 		pool := memory.NewPool(f.Room)
@@ -166,7 +175,7 @@ func (f *Fetcher) Start() (wait func()) {
 
 // connections returns how many requests the next run takes. All work waits for the first, so that has as many as fill the link.
 func (f *Fetcher) connections(run []*Input) int {
-	if f.asked > 0 || run[0].Text != nil {
+	if f.asked > 0 || run[0].Text != nil || run[0].had != nil {
 		return 1
 	}
 	last := run[len(run)-1]
@@ -233,8 +242,9 @@ func arrived(rest []*Input, connections int) arrival {
 func (f *Fetcher) fetch(run []*Input, connections int) {
 	first, err, edges := run[0], run[0].err, []int64{run[0].Offset}
 	ctx := store.WithConnections(first.ctx, connections)
+	var had []table.Download
 	for _, in := range run {
-		edges = append(edges, in.Offset+in.Bytes)
+		edges, had, in.had = append(edges, in.Offset+in.Bytes), append(had, in.had...), nil
 	}
 	give := func(view *parquet.View, err error) {
 		in, news := run[0], arrived(run, connections)
@@ -248,7 +258,7 @@ func (f *Fetcher) fetch(run []*Input, connections int) {
 		if err = f.fetchText(run, edges); err == nil {
 			return
 		}
-	} else if err == nil && len(run) == 1 {
+	} else if err == nil && first.Section != nil {
 		give(first.table.Load(ctx, first.File, edges[0], edges[1]))
 	} else if err == nil {
 		wanted, want := context.WithCancel(first.ctx)
@@ -260,7 +270,10 @@ func (f *Fetcher) fetch(run []*Input, connections int) {
 				defer context.AfterFunc(in.wanted, want)()
 			}
 		}
-		err = first.table.LoadEach(ctx, file, edges, wanted.Done(), func(view *parquet.View) { give(view, nil) })
+		err = first.table.LoadEach(ctx, file, edges, had, wanted.Done(), func(view *parquet.View, bytes table.Download) {
+			run[0].fetched.Store(&bytes)
+			give(view, nil)
+		})
 	}
 	for len(run) > 0 {
 		give(nil, err)

@@ -56,6 +56,8 @@ type Limits struct {
 type Source struct {
 	Table  *Table
 	Limits Limits
+	// Keeps, if not nil, reports whether what was fetched for a morsel outlasts its context, with its room. Later morsels may then never be fetched.
+	Keeps func(split.Span) bool
 
 	added   map[split.Span][]*Input
 	batches op.Spares[columnar.Batch]
@@ -81,8 +83,22 @@ func (s *Source) Open(ctx context.Context, m op.Morsel) (op.Rows, error) {
 	if !added && m.Rows() > 0 {
 		return nil, fmt.Errorf("the rows %d to %d are not a morsel of this scan", m.From, m.To)
 	}
-	context.AfterFunc(ctx, r.release)
+	context.AfterFunc(ctx, func() {
+		if s.Keeps == nil || !s.Keeps(m.Span) {
+			r.release()
+		}
+	})
 	return r.passing(), nil
+}
+
+// Fetched returns what has been fetched for a morsel and not freed, for a Fetcher's Had.
+func (s *Source) Fetched(morsel split.Span) (downloads []table.Download) {
+	for _, in := range s.added[morsel] {
+		if e := in.fetched.Load(); e != nil {
+			downloads = append(downloads, *e)
+		}
+	}
+	return downloads
 }
 
 // Rows returns the rows of some pieces without a Fetcher. Each reading fetches what it needs as it goes.
