@@ -36,7 +36,8 @@ func Stat(ctx context.Context, s Store, key string) (*Object, error) {
 
 // ReadParts is [Store.ReadAt] for the concatenation of parts, none of which is empty. A bucket gets one request. As soon as
 // a part is full it is set to nil in parts, never touched again, and passed to full, which must not block. For a part that
-// was read ahead, full gets the bytes where they lie, and must not change them.
+// was read ahead, full gets the bytes where they lie, and must not change them. After an error, the next part may have been cut
+// down to what it lacks.
 func ReadParts(ctx context.Context, s Store, o Object, parts [][]byte, offset int64, full func([]byte)) error {
 	return s3store.ReadParts(ctx, s, o, parts, offset, full)
 }

@@ -105,15 +105,14 @@ func (o *Opener) Load(ctx context.Context, f listing.File, from, to int64) (view
 	if f.Section != nil {
 		return o.loadSection(ctx, f, from, to)
 	}
-	err := o.LoadEach(ctx, f, []int64{from, to}, nil, nil, func(v *parquet.View, _ Download) { view = v })
+	err := o.LoadEach(ctx, f, []int64{from, to}, Reuse{}, nil, func(v *parquet.View) { view = v })
 	return view, err
 }
 
 // LoadEach is Load for the ranges between some edges of a file that is no Section. They share one
 // request, and each gets their views in order, as soon as their bytes are in. If the last range has the footer,
 // the others wait for that, until the first is in and wanted is closed. The footer then takes a request of its own.
-// What is in have, which it takes over, is not downloaded again.
-func (o *Opener) LoadEach(ctx context.Context, f listing.File, edges []int64, have []Download, wanted <-chan struct{}, each func(*parquet.View, Download)) (err error) {
+func (o *Opener) LoadEach(ctx context.Context, f listing.File, edges []int64, reuse Reuse, wanted <-chan struct{}, each func(*parquet.View)) (err error) {
 	holder, object, err := o.stores.Object(ctx, f)
 	if err != nil {
 		return err
@@ -131,7 +130,7 @@ func (o *Opener) LoadEach(ctx context.Context, f listing.File, edges []int64, ha
 		defer firstIsIn()
 		defer close(ended)
 		defer close(filled)
-		return readParts(ctx, holder, object, have, parts, edges[0], func(data []byte) {
+		return reuse.readParts(ctx, holder, object, f, parts, edges[0], func(data []byte) {
 			last = data
 			filled <- data
 			firstIsIn()
@@ -175,7 +174,7 @@ func (o *Opener) LoadEach(ctx context.Context, f listing.File, edges []int64, ha
 		if err != nil {
 			return err
 		}
-		each(view, Download{f.URL, f.Version, loaded.from, data})
+		each(view)
 	}
 	return nil
 }

@@ -33,6 +33,8 @@ type Config struct {
 	About func(ctx context.Context, rank int) (*plan.Share, []byte, error)
 	// Used says that the round looks keys up, or decides. Saves says that a later round may need what it fills.
 	Used, Saves bool
+	// Asked says that ranks ask each other for keys. Those who were late in the last round are likely to be so again, so their buckets are kept.
+	Asked bool
 	// Idle are buckets that the round has no use for, so that they are not loaded.
 	Idle plan.Ranges
 }
@@ -56,6 +58,8 @@ type Server struct {
 
 	mu     sync.Mutex
 	others map[split.BucketSpan]*holding
+	// earlier are others from earlier rounds, until they are asked for again or their room is needed.
+	earlier map[split.BucketSpan]*holding
 	// wanted has, for another rank's buckets, what ends the askers' hesitation.
 	wanted map[split.BucketSpan]*task
 }
@@ -110,14 +114,18 @@ func (t *task) ended() bool {
 // NewServer returns one that works until ctx ends. It takes over what it can use from the worker's last, if there is one, whose ctx must have ended.
 func NewServer(ctx context.Context, c Config, last *Server) *Server {
 	s := &Server{Config: c, ctx: ctx, own: map[split.BucketSpan]*holding{}, others: map[split.BucketSpan]*holding{}, filled: newTask(), complete: newTask()}
-	s.wanted = map[split.BucketSpan]*task{}
+	s.earlier, s.wanted = map[split.BucketSpan]*holding{}, map[split.BucketSpan]*task{}
 	s.refetching = make(chan struct{}, max(mostRefetchCalls/c.Layout.Ranks, leastRefetches))
 	kept := last.end()
 	given := c.Layout.Given(int(c.Round.Rank()), plan.Below(c.Layout.Buckets))
 	// Useless tables go first, since new ones need their memory.
-	maps.DeleteFunc(kept, func(buckets split.BucketSpan, h *holding) bool {
-		return !slices.Contains(given, buckets) || !s.canUse(h)
-	})
+	maps.DeleteFunc(kept, func(_ split.BucketSpan, h *holding) bool { return !s.canUse(h) })
+	for buckets, h := range kept {
+		if !slices.Contains(given, buckets) {
+			delete(kept, buckets)
+			s.keepCopy(h)
+		}
+	}
 	for _, buckets := range given {
 		h := kept[buckets]
 		if h == nil {
@@ -132,6 +140,15 @@ func NewServer(ctx context.Context, c Config, last *Server) *Server {
 	return s
 }
 
+// keepCopy puts a usable table of another rank's buckets among the earlier ones, if it is fit for lookups and there is room.
+func (s *Server) keepCopy(h *holding) {
+	if !s.Asked || s.Filling != nil || h.Groups == nil || s.Pool.spare.used.Load()+h.footprint > s.Pool.spare.limit {
+		return
+	}
+	h.set, h.unsaved, h.ready, h.reserved, s.earlier[h.buckets] = s.Set, nil, newTask(), 0, h
+	h.reserve(h.footprint, &s.Pool.spare)
+}
+
 // end takes the tables from a server whose round has ended.
 func (s *Server) end() map[split.BucketSpan]*holding {
 	if s == nil {
@@ -139,8 +156,9 @@ func (s *Server) end() map[split.BucketSpan]*holding {
 	}
 	s.running.Wait()
 	tables := s.others
+	maps.Copy(tables, s.earlier)
 	maps.Copy(tables, s.own)
-	s.own, s.others = nil, nil
+	s.own, s.others, s.earlier = nil, nil, nil
 	return tables
 }
 
@@ -275,7 +293,9 @@ func (s *Server) hesitate(ctx context.Context, buckets split.BucketSpan) error {
 	}
 	s.mu.Lock()
 	wanted := cmp.Or(s.wanted[buckets], newTask())
-	s.wanted[buckets] = wanted
+	if s.wanted[buckets] = wanted; s.earlier[buckets] != nil && !wanted.ended() {
+		_ = wanted.end(nil)
+	}
 	s.mu.Unlock()
 	defer time.AfterFunc(rand.N(s.crowdWait()), func() {
 		s.mu.Lock()
@@ -302,12 +322,15 @@ func (s *Server) standIn(buckets split.BucketSpan) *holding {
 	if s.fills(buckets) {
 		buffers = shuffle.Sizes{Piece: s.Sizes.BatchBytes, Pending: s.Sizes.Pending}.Fetching(buckets)
 	}
-	if s.others[buckets] != nil || s.Pool.spare.used.Load()+expected+buffers > s.Pool.spare.limit {
-		return s.others[buckets]
+	h := s.earlier[buckets]
+	if delete(s.earlier, buckets); h == nil {
+		if s.others[buckets] != nil || !s.makeRoom(expected+buffers) {
+			return s.others[buckets]
+		}
+		h = s.newHolding(buckets)
+		h.reserve(expected, &s.Pool.spare)
 	}
-	h := s.newHolding(buckets)
 	s.others[buckets] = h
-	h.reserve(expected, &s.Pool.spare)
 	s.Pool.spare.used.Add(buffers)
 	s.running.Go(func() {
 		err := s.copy(h)
@@ -317,6 +340,18 @@ func (s *Server) standIn(buckets split.BucketSpan) *holding {
 		}
 	})
 	return h
+}
+
+// makeRoom reports whether so many bytes are spare, if need be without the earlier tables.
+func (s *Server) makeRoom(bytes int64) bool {
+	fits := func() bool { return s.Pool.spare.used.Load()+bytes <= s.Pool.spare.limit }
+	for buckets, h := range s.earlier {
+		if !fits() {
+			s.Pool.spare.used.Add(-h.reserved)
+			delete(s.earlier, buckets)
+		}
+	}
+	return fits()
 }
 
 // awaitTurn takes a token of refetching, and reports whether it has had to wait. Among many ranks the own fill comes first, for a while:

@@ -61,6 +61,7 @@ func (s *rankRound) serving(id plan.SetID) bucket.Config {
 		ID: id, Set: s.sets[id], Layout: bucket.NewLayout(&s.Task, id, s.round.Ranks()), Round: s.round, Sizes: &s.Sizes, Share: &s.share, Pool: s.pool, About: s.about,
 		Used:  scanning || id == flow.Own && slices.ContainsFunc(s.Work, func(w plan.Work) bool { return w.Action != plan.Filling }),
 		Saves: scanning || s.find(plan.Deciding) < 0, // A rank may die, and others then load its buckets.
+		Asked: scanning,
 	}
 	if len(s.Work) == 1 && s.Work[0].Action == plan.Deciding {
 		c.Idle = plan.Below(c.Layout.Buckets).Without(s.Work[0].Buckets)

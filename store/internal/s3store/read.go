@@ -161,7 +161,9 @@ func (b *Bucket) download(ctx context.Context, o contract.Object, parts [][]byte
 	n, _ := ctx.Value(connectionsKey{}).(int64)
 	size := request.TotalSize(parts)
 	if n = min(n, size/request.SmallestPart); n < 2 || o.Version == "" {
-		return b.rangedRead(o, parts, offset, full).run(ctx)
+		r := b.rangedRead(o, parts, offset, full)
+		defer r.trim()
+		return r.run(ctx)
 	}
 	reads, ctx := errgroup.WithContext(ctx)
 	for from, each := int64(0), (size+n-1)/n; from < size; from += each {
@@ -251,6 +253,15 @@ func (r *rangedRead) try(ctx context.Context, w *request.Watch) error {
 		return err
 	}
 	return r.fill(body)
+}
+
+// trim leaves of the first part that is not full what it lacks.
+func (r *rangedRead) trim() {
+	r.filling.Lock()
+	defer r.filling.Unlock()
+	if r.done > 0 {
+		r.parts[r.next], r.done = r.parts[r.next][r.done:], 0
+	}
 }
 
 func (r *rangedRead) fill(body io.Reader) error {

@@ -53,7 +53,7 @@ type Input struct {
 	view  *parquet.View
 	held  *table.Held // in its place, for text
 	err   error
-	// had is what an earlier round has fetched of it, until its own fetch begins. fetched is all of it, as long as it has a view.
+	// had is what an earlier round has fetched of it, until its own fetch begins. fetched is what that has brought, until it is released.
 	had     []table.Download
 	fetched atomic.Pointer[table.Download]
 	room    *memory.Reservation
@@ -242,9 +242,10 @@ func arrived(rest []*Input, connections int) arrival {
 func (f *Fetcher) fetch(run []*Input, connections int) {
 	first, err, edges := run[0], run[0].err, []int64{run[0].Offset}
 	ctx := store.WithConnections(first.ctx, connections)
-	var had []table.Download
+	all := run
+	reuse := table.Reuse{Got: func(n int, bytes table.Download) { all[n].fetched.Store(&bytes) }}
 	for _, in := range run {
-		edges, had, in.had = append(edges, in.Offset+in.Bytes), append(had, in.had...), nil
+		edges, reuse.Had, in.had = append(edges, in.Offset+in.Bytes), append(reuse.Had, in.had...), nil
 	}
 	give := func(view *parquet.View, err error) {
 		in, news := run[0], arrived(run, connections)
@@ -270,10 +271,7 @@ func (f *Fetcher) fetch(run []*Input, connections int) {
 				defer context.AfterFunc(in.wanted, want)()
 			}
 		}
-		err = first.table.LoadEach(ctx, file, edges, had, wanted.Done(), func(view *parquet.View, bytes table.Download) {
-			run[0].fetched.Store(&bytes)
-			give(view, nil)
-		})
+		err = first.table.LoadEach(ctx, file, edges, reuse, wanted.Done(), func(view *parquet.View) { give(view, nil) })
 	}
 	for len(run) > 0 {
 		give(nil, err)
