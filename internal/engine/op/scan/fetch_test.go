@@ -23,6 +23,7 @@ import (
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/op/scan/scantest"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 	"lockstep/store"
 )
@@ -346,4 +347,35 @@ func TestOnlyTheFirstRunOfAFastLinkTakesSeveralConnections(t *testing.T) {
 			t.Errorf("%s has %d connections", name, got)
 		}
 	}
+}
+
+func TestADownloadThatIsCutOffGoesOnWhereItEnded(t *testing.T) {
+	const came = 1000
+	b := newBucket(t, 1)
+	piece := b.inputs[0].Piece
+	piece.Version = "1"
+	morsel := plan.Morsel{Span: piece.Span, Pieces: []Piece{piece}}
+	round, end := context.WithCancel(store.WithClient(t.Context(), b.client))
+	scantest.Serve(t, func(_ string, r *http.Request) {
+		if strings.HasPrefix(r.Header.Get("Range"), "bytes=0-") {
+			r.Header.Set("Range", fmt.Sprint("bytes=0-", came-1)) // The answer breaks off.
+		} else {
+			end()
+			<-r.Context().Done()
+		}
+	})
+	source, first := Source{Table: b.table}, Fetcher{Room: b.size}
+	source.Add(round, &first, morsel)
+	first.Start()()
+
+	b.client = store.NewClient(store.Limits{})
+	scantest.Serve(t, func(_ string, r *http.Request) {
+		if strings.HasPrefix(r.Header.Get("Range"), "bytes=0-") {
+			t.Error("the first bytes were asked for again")
+		}
+	})
+	b.table = &Table{Opener: table.NewOpener(b.table.Schema, []int{0})}
+	b.inputs = b.table.Inputs(morsel.Pieces)
+	b.fetch(Fetcher{Room: b.size, Had: source.Fetched(morsel.Span)})
+	b.mustScan(true, b.inputs...)
 }
