@@ -181,15 +181,23 @@ func (t *taker) takeScan() error {
 		return errors.New("the morsels that were looked up are not those that were sealed")
 	}
 	probe.Outcomes.Add(t.keep(at, chosen).Outcomes)
-	if probe.remove(rows); len(rows) > 0 && probe.Unread() {
-		probe.Stopped = slices.Repeat([]int64{-1}, t.Ranks)
-		for rank := range probe.Stopped {
-			if left := plan.RangesOf(t.Planned.Slices[skew.Probe][rank]).Without(rows).Spans(); len(left) > 0 {
-				probe.Stopped[rank] = left[0].From
-			}
+	probe.remove(rows)
+	probe.Stopped = t.stopped(rows)
+	return probe.cover(rows)
+}
+
+// stopped returns a Table's Stopped, if most ranks have left rows. If only a few have, those were late, and others should have their rows.
+func (t *taker) stopped(covered plan.Ranges) []int64 {
+	rows, stopped := slices.Repeat([]int64{-1}, t.Ranks), 0
+	for rank := range rows {
+		if left := plan.RangesOf(t.Planned.Slices[skew.Probe][rank]).Without(covered); len(left) > 0 {
+			rows[rank], stopped = int64(left[0].From), stopped+1
 		}
 	}
-	return probe.cover(rows)
+	if len(covered) == 0 || 2*stopped <= t.Ranks {
+		return nil
+	}
+	return rows
 }
 
 func (t *taker) takeLoad() error {
