@@ -22,7 +22,7 @@ We let a round that is nearly done run on (aa22dbe8), and took that back, since 
 
 - If another round must follow anyway, the last third of the workers get half a seal's time. It was a quarter of the round, so 15 s. That holds on paper, and was not enough on 1,000 workers of which a quarter lost packets: after the wind-up the network stood still from 66 to 90 s.
   We have no trace of that. The round still waits as before for owners whose rows or flags are not saved, and its build had taken 50 s. After the order to stop it waits for every checkpoint.
-- Bytes that were read ahead are still dropped, about 15 s of those 30. A cure would keep them by file and offset, since the next round cuts its waves anew.
+- Bytes that were read ahead were dropped, about 15 s of those 30. [They are now kept](the-end-of-a-round.md) by file and offset, since the next round cuts its waves anew.
 - Logging seals without ending the round would remove all of it, and would change promise 2's unit.
 
 ## Steady deaths
