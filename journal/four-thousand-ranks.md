@@ -137,3 +137,8 @@ Frames now grow as the grid's links do. Of the 42 s, the median rank had written
 2. A mark of lateness could need two lost races. That would cost a slow link half a second once.
 3. A worker that is runnable but has no core keeps Go's scheduler monitor polling, which was a sixth of all CPU at 60 workers to a core.
 4. A rank's file costs three writes, which for 4,000 is 3.4 s at one prefix's limit.
+
+## The takeover again
+
+**The question, written before the machines were borrowed.** Now that workers take turns to dial, does a job of 4,000 end exactly when 40 of them and then the coordinator are killed?
+What failed was the network of the coordinator's machine, under 4,000 callers, and one machine has no such thing.
