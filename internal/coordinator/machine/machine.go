@@ -157,6 +157,7 @@ type Machine struct {
 	detector *detector.Detector
 	probing  bool // for Down.Probe
 	tickedAt time.Duration
+	toldAt   time.Duration // when all ranks were last sent the news
 	pauses   pauses
 	killedAt time.Duration // when the platform last said that a worker was killed as it started
 	meter    meter

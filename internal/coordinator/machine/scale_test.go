@@ -60,6 +60,39 @@ func TestWhatAWorkerIsSentHardlyGrowsWithTheRanks(t *testing.T) {
 	}
 }
 
+// Workers are replaced one after another, and each replacement is news to all. Nobody may miss one, or go without a heartbeat.
+func TestThousandsOfWorkersHearOfReplacementsTogether(t *testing.T) {
+	const ranks, replaced, ticksApart = 4000, 16, int(control.HeartbeatInterval / TickInterval)
+	s := newEmptyHarness(t, ranks)
+	for r := range wire.Rank(ranks) {
+		s.succeed(r)
+	}
+	s.Tick()
+	listener := s.ranks[ranks-1].conn
+	var heard []wire.Peer
+	messages, heardAt := 0, s.now
+	for tick := range replaced + ticksApart {
+		s.SetClock(s.now + TickInterval)
+		s.Actions = nil
+		if tick < replaced {
+			s.die(wire.Rank(tick))
+			s.succeed(wire.Rank(tick))
+		}
+		s.Tick()
+		for _, action := range s.Actions {
+			if send, ok := action.(Send); ok && send.To == listener && send.Message.Revocations == nil {
+				messages, heardAt, heard = messages+1, s.now, append(heard, send.Message.Changes...)
+			}
+		}
+		if s.now-heardAt >= control.HeartbeatInterval {
+			t.Fatalf("no heartbeat for %v", s.now-heardAt)
+		}
+	}
+	if most := replaced/ticksApart + 2; len(heard) != replaced || messages > most {
+		t.Errorf("a worker heard of %d replacements in %d messages, want %d in at most %d", len(heard), messages, replaced, most)
+	}
+}
+
 func BenchmarkALargeJob(b *testing.B) {
 	for _, ranks := range []int{1000, 2000, 4000, 8000} {
 		b.Run(fmt.Sprint(ranks), func(b *testing.B) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
 
@@ -102,8 +103,11 @@ func (m *Machine) Tick() {
 	m.yieldIfStuck()
 	m.announceRevocations()
 	m.logFloors()
-	changes := m.changes
-	m.changes = nil
+	var changes []wire.Peer
+	newsDue := m.now-m.toldAt >= m.newsGap()
+	if newsDue {
+		changes, m.changes, m.toldAt = m.changes, nil, m.now
+	}
 	if m.phase == gathering {
 		changes = nil // The first Start brings the whole roster.
 	}
@@ -114,10 +118,17 @@ func (m *Machine) Tick() {
 			return
 		case m.launchDue(r):
 			m.launch(r)
-		default:
+		case newsDue || m.now-m.ranks[r].sentAt >= control.HeartbeatInterval:
 			m.inform(r, changes, tally)
 		}
 	}
+}
+
+// newsGap returns how long news for all ranks is collected. A replacement, or a rank that finishes, is such
+// news, and among thousands there is some in every tick. That would be eight messages for each heartbeat.
+func (m *Machine) newsGap() time.Duration {
+	const toldAtOnce, gapPerRank = 1000, 150 * time.Microsecond
+	return min(time.Duration(max(len(m.ranks)-toldAtOnce, 0))*gapPerRank, control.HeartbeatInterval)
 }
 
 // waitingFor says what the round is waiting for.
