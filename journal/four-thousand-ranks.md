@@ -142,3 +142,5 @@ Frames now grow as the grid's links do. Of the 42 s, the median rank had written
 
 **The question, written before the machines were borrowed.** Now that workers take turns to dial, does a job of 4,000 end exactly when 40 of them and then the coordinator are killed?
 What failed was the network of the coordinator's machine, under 4,000 callers, and one machine has no such thing.
+
+**The next question, also written before.** It did not end in two runs, in which the machine of the coordinator, the rendezvous and the relays passed all the packets that it could. Does it end when each has a machine?
