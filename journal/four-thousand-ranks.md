@@ -143,4 +143,37 @@ Frames now grow as the grid's links do. Of the 42 s, the median rank had written
 **The question, written before the machines were borrowed.** Now that workers take turns to dial, does a job of 4,000 end exactly when 40 of them and then the coordinator are killed?
 What failed was the network of the coordinator's machine, under 4,000 callers, and one machine has no such thing.
 
-**The next question, also written before.** It did not end in two runs, in which the machine of the coordinator, the rendezvous and the relays passed all the packets that it could. Does it end when each has a machine?
+The machines were as before, with 57 to 62 hosts. Each line is one run, timed from the command's start. **None was verified.**
+
+| Commit | The rendezvous and both relays | Hosts left out | Survivors adopted, of 3,960 | Replaced | The end |
+|---|---|---|---|--:|---|
+| 6447b8fe | Beside the coordinator | None | About 3,500 in 11 s, and 3,840 in all | 286 | Stopped after 110 s, with 98% of the rows done |
+| 6447b8fe | The same | Four, whose cores were over half stolen | All in 10 s | 77 | Stopped after 158 s, with all rows done and 3,815 ranks finished |
+| ad848ac8 | On a machine each | Three, likewise screened | 3,822 in 3 s, and 3,936 in all | 86 | **Committed after 113 s.** Our own time limit then interrupted the publishing |
+
+**Taking turns worked.** The run before these had adopted 476.
+
+**The coordinator's machine was out of packets.** In the second run it passed 30,000 to 50,000 a second each way from the first launch on, resent 2,500 a second, and its host took up to half of its cores' time. Most of that needs no job:
+
+| Packets a second, each way, in the third run | |
+|---|--:|
+| The coordinator: a heartbeat each way every 0.4 s, and their acknowledgements | 20,000 |
+| The rendezvous: one every 0.5 s | 11,000 |
+| The relays, to which most workers connect while their links are slow to come | 18,000 |
+
+Old connections lived through that, and new ones did not. The 40 replacements made hardly a link, and were replaced as cut off after 25 s. Their successors needed 20 to 50 s to be admitted, or never came.
+That they could not register is our inference from the coordinator's records, since we lost the hosts'.
+
+**News was multiplied by the ranks.** Every replacement went to every worker in the next tick, and so did the number of ranks that are still at work. With 20 ticks a second, that is up to 80,000 messages.
+Beyond 1,000 ranks the coordinator now collects news, and among 4,000 sends it with the heartbeats. In its test, 16 replacements reach a worker in at most 4 messages, where they took 17. On machines it ran only together with the next change.
+
+**The next question, also written before:** does the job end when the services have machines of their own? Its 40 replacements then got their links, and 3,930 ranks finished within 4 s of each other, where that had taken over 30.
+The 46 other replacements were all on two hosts whose networks failed, with round trips of 4 to 5 s. The last 70 ranks to finish were all on one of those, and held the round up for 20 s.
+
+**Our mistake** was a limit of 140 s that included making the tables, and giving the machines back before we had run `verify` on what was committed. There was no budget for a fourth run.
+
+| What stands in the way | |
+|---|---|
+| Heartbeats cost the same for each rank, however many there are | They could be rarer among thousands, which would find deaths later. An ordinary network card passes many times these packets, so we did not trade that for our test machines |
+| All 4,000 are sent theirs in the same tick | The coordinator's machine dropped 1,000 to 2,000 packets a second as it sent them, with its cores half idle. Ranks could take turns |
+| We do not know which workers share a machine | Those of a failing one are replaced one by one, and some land there again |

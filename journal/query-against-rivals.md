@@ -24,3 +24,7 @@ Spark keeps the hash joins that it has for the join; `--flags join=merge` tries 
 
 **Checking.** `lockstep verify` knows only joins. So pyarrow reads each result and hashes its sorted rows, and a run is verified once another engine has the same hash.
 All aggregates are whole numbers, so there is no tolerance. In the rehearsal the three engines and DuckDB gave the same 164,292 rows.
+
+## TPC-H
+
+**The question, written before the machines were borrowed.** On one machine we take more CPU than DuckDB for TPC-H. How do its 13 queries that we have stand against Spark and Daft, when rows must cross a network? Four working machines are the fewest on which three quarters of a shuffle do.

@@ -63,7 +63,12 @@ def main():
             tables = {name: table.sample(share) for name, table in tables.items()}
         daft.sql(options.file.read_text(), register_globals=False, **tables).write_parquet(out, compression="snappy")
 
-    job.measure(query if options.file else join, options, rival="daft", version=daft.__version__, cores=cores, partitions=partitions)
+    def one_of_several(text: str, urls: dict[str, str], out: str) -> None:
+        tables = {name: daft.read_parquet(f"{url}/*.parquet") for name, url in urls.items()}
+        daft.sql(text, register_globals=False, **tables).write_parquet(out, compression="snappy")
+
+    measure, work = (job.measure_queries, one_of_several) if options.queries else (job.measure, query if options.file else join)
+    measure(work, options, rival="daft", version=daft.__version__, cores=cores, partitions=partitions)
 
 
 if __name__ == "__main__":

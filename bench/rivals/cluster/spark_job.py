@@ -56,11 +56,17 @@ SETTINGS = {
     "spark.hadoop.parquet.block.size": str(32 << 20),
     "join": "shuffle_hash",
 }
+# Several queries get no hints. Spark then broadcasts what is small, and otherwise prefers hash joins to sorting.
+UNHINTED = {
+    "spark.sql.join.preferSortMergeJoin": "false",
+    "spark.sql.adaptive.autoBroadcastJoinThreshold": "100m",
+    "spark.sql.adaptive.maxShuffledHashJoinLocalMapThreshold": "512m",
+}
 
 
 def main():
     options = job.arguments(__doc__)
-    settings = SETTINGS | options.settings
+    settings = SETTINGS | (UNHINTED if options.queries else {}) | options.settings
     strategy, partitions = settings.pop("join"), settings.pop("partitions", None)
     spark = SparkSession.builder.master(os.environ["MASTER"]).config(map=settings).getOrCreate()
     tracker = spark.sparkContext._jsc.sc().statusTracker()
@@ -84,7 +90,13 @@ def main():
         joined = ", ".join(re.findall(r"(\w+) ON ", text))
         spark.sql(text.replace("SELECT", f"SELECT /*+ {strategy}({joined}) */", 1)).write.parquet(out)
 
-    job.measure(query if options.file else join, options, rival="spark", version=spark.version, cores=cores, partitions=partitions)
+    def unhinted(text: str, tables: dict[str, str], out: str) -> None:
+        for name, url in tables.items():
+            spark.read.parquet(url).createOrReplaceTempView(name)
+        spark.sql(text).write.parquet(out)
+
+    measure, work = (job.measure_queries, unhinted) if options.queries else (job.measure, query if options.file else join)
+    measure(work, options, rival="spark", version=spark.version, cores=cores, partitions=partitions)
     spark.stop()
 
 
