@@ -36,6 +36,18 @@ def store():
         key_id=os.environ["AWS_ACCESS_KEY_ID"], access_key=os.environ["AWS_SECRET_ACCESS_KEY"]))
 
 
+def plan(text: str, tables: dict[str, daft.DataFrame]) -> daft.DataFrame:
+    """Daft refuses some arithmetic on decimals, in four of TPC-H's queries. Those get floats instead."""
+
+    def with_floats(table: daft.DataFrame) -> daft.DataFrame:
+        return table.with_columns({c.name: daft.col(c.name).cast(daft.DataType.float64()) for c in table.schema() if c.dtype.is_decimal128()})
+
+    try:
+        return daft.sql(text, register_globals=False, **tables)
+    except Exception:
+        return daft.sql(text, register_globals=False, **{name: with_floats(table) for name, table in tables.items()})
+
+
 def main():
     options = job.arguments(__doc__)
     settings = SETTINGS | {name: typed(value) for name, value in options.settings.items()}
@@ -65,7 +77,7 @@ def main():
 
     def one_of_several(text: str, urls: dict[str, str], out: str) -> None:
         tables = {name: daft.read_parquet(f"{url}/*.parquet") for name, url in urls.items()}
-        daft.sql(text, register_globals=False, **tables).write_parquet(out, compression="snappy")
+        plan(text, tables).write_parquet(out, compression="snappy")
 
     measure, work = (job.measure_queries, one_of_several) if options.queries else (job.measure, query if options.file else join)
     measure(work, options, rival="daft", version=daft.__version__, cores=cores, partitions=partitions)
