@@ -63,13 +63,13 @@ func giveUpABuild(s *harness) {
 // killCoordinatorAtTheEviction kills the coordinator as it evicts the worker that
 // vanished in a round. That may be in the next round, so no schedule can aim at it.
 func killCoordinatorAtTheEviction(s *harness, round int) {
-	r, held := s.startHeld(hold{event: "opened", round: lastRound})
+	r, _ := s.startHeld(hold{event: "opened", round: lastRound})
 	vanished := s.await(r, "fault", round).Holder
 	for s.await(r, "evicted", 0).Holder != vanished {
 	}
 	r.Processes("coordinator").Signal(syscall.SIGKILL)
 	s.await(r, "took_over", 0)
-	held()()
+	s.release(r)
 	s.succeed(r)
 }
 

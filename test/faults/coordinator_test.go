@@ -58,7 +58,7 @@ func coordinatorFaults() map[string]scenario {
 // replacedWorkerComesFirst has a worker finish a round while cut off from the coordinator, and be replaced.
 // The next coordinator then hears from it before anyone who knows of that.
 func replacedWorkerComesFirst(s *harness) {
-	r, held := s.startHeld(hold{event: "opened", round: lastRound, spare: 1})
+	r, _ := s.startHeld(hold{event: "opened", round: lastRound, spare: 1})
 	s.await(r, "fencing", 0)
 	replaced := s.injections()[0].Pid
 	others := slices.DeleteFunc(r.Processes("worker"), func(p *os.Process) bool { return p.Pid == replaced })
@@ -67,7 +67,7 @@ func replacedWorkerComesFirst(s *harness) {
 	s.await(r, "took_over", 0)
 	time.Sleep(2500 * time.Millisecond)
 	others.Signal(syscall.SIGCONT)
-	held()()
+	s.release(r)
 	s.succeed(r)
 }
 

@@ -131,6 +131,12 @@ func wakeAfterCleanUp(s3 bool, faults ...string) scenario {
 	return scenario{s3: s3, faults: faults, script: func(s *harness) {
 		r, held := s.startHeld(hold{event: "opened", round: lastRound - 2, spare: len(faults)})
 		release := held()
+		// The hold may be in place before the faults are felt, and a command that is stopped starts no coordinator.
+		s.check(r.Until(func() bool {
+			frozen := s.injections()
+			takeovers := s.count(func(e promises.Event) bool { return e.Kind == "took_over" })
+			return len(frozen) == len(faults) && (frozen[0].Role != "coordinator" || takeovers > 1)
+		}))
 		r.Signal(syscall.SIGSTOP)
 		defer r.Signal(syscall.SIGCONT)
 		release()
