@@ -194,7 +194,7 @@ fuzz:
 		echo "$$target has only reached its time limit"; \
 	done
 
-# Every script that shows a known issue, with those that are slow or depend on timing. Some need root.
+# Every script that shows a known issue, with those that are slow or depend on timing.
 .PHONY: known
 known: $(VENV)/pytest
 	cd test && $(GO_TEST) ./known -slow -parallel 4

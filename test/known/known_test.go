@@ -1,7 +1,7 @@
 // Package known shows the issues of docs/known-issues.md that take whole processes. Each script in
 // testdata is expected to fail. Once its bug is fixed, it gives way to a test beside the code.
 //
-// Those in testdata/slow take long, need much memory or root, or depend on chance or timing.
+// Those in testdata/slow take long, or depend on chance or timing.
 // So CI leaves them out, and "make known" runs them.
 //
 // Those in testdata/limits show a limit that the documents state, and pass.
@@ -43,7 +43,7 @@ func runScripts(t *testing.T, patterns []string, judge func(t *testing.T, script
 		t.Fatal(err)
 	}
 	here := filepath.Join(root, "test/known/testdata")
-	env := []string{"CASE_BINARY=" + command.Binary(t), "CASE_VERSITYGW=" + server, "PYTHONPATH=" + here + "/harness:" + root + "/python/src"}
+	env := []string{"CASE_BINARY=" + command.Binary(t), "CASE_VERSITYGW=" + server, "PYTHONPATH=" + here + "/harness"}
 	for _, pattern := range patterns {
 		scripts, _ := filepath.Glob(filepath.Join(here, pattern))
 		for _, script := range scripts {

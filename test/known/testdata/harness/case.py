@@ -1,5 +1,5 @@
 """What the Python cases share. Each runs from the project's root, and ends with bug() or held()."""
-import atexit, ctypes, json, os, shutil, socket, subprocess, sys, tempfile, time
+import atexit, json, os, shutil, socket, subprocess, sys, tempfile, time
 from pathlib import Path
 
 BIN = os.environ["CASE_BINARY"]
@@ -43,13 +43,6 @@ def run(path, *flags, out="out", workers=1):
     return lockstep("run", path, "--out", TMP / out, "--workers", workers, *flags)
 
 
-def python_package():
-    """Returns the project's Python package, set to run the command under test."""
-    import lockstep as package, lockstep._command
-    package._command.EXECUTABLE = Path(BIN)
-    return package
-
-
 def sql(statement):
     import duckdb
     with duckdb.connect(config={"temp_directory": str(TMP / "spill"), "threads": 4, "autoinstall_known_extensions": False}) as db:
@@ -72,14 +65,6 @@ def faults(*schedule):
     path = Path(tempfile.mkstemp(dir=TMP)[1])
     path.write_text(json.dumps({"faults": schedule}))
     return ["--faults", path]
-
-
-def private_mounts():
-    """Gives this process and its children mounts of their own, which end with them. No thread may have been started."""
-    new_mounts = 0x20000
-    if ctypes.CDLL(None).unshare(new_mounts):
-        cannot("this needs root")
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 
 def free_port():
