@@ -27,3 +27,6 @@ Nine ended within 13 minutes, and three were still saving rounds. Of six at b816
 
 **Tries that failed.** Taking no pair for broken while the job still moved data, if one end had been slow to answer. Five runs of eight then kept their workers. But two of those took six minutes and three had not ended after seven,
 where the replacements end the job in one to three. The links need 72 s for the data, and spent the rest largely on sending things again. The cure is congestion control by delay across all of a worker's connections, which we have not tried.
+
+**With the store as a route.** A pair that has lost its link now goes through the store. With a directory, which the lab does not cap, that job kept its workers in two runs: one ended after 110 s, and one was stopped at 170.
+With S3 behind the same links, one run of three replaced a worker as not reaching the store, and two were still waiting for their uploads when we stopped them at 200 s. With `--require-direct` all three replaced workers, so the script gives that.

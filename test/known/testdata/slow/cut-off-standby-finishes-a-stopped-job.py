@@ -12,8 +12,7 @@ away = threading.Event()
 
 
 def from_the_first_save(request):
-    if b'"save":' in request.body and not away.is_set():
-        standby.send_signal(signal.SIGSTOP)
+    if b'"save":' in request.body:
         away.set()
     return error(503, "ServiceUnavailable") if away.is_set() else None
 
@@ -24,6 +23,7 @@ host = serve(BIN, "lab-host", "--no-namespaces", "--listen", "ADDRESS", "--memor
 rendezvous = serve(BIN, "rendezvous", "--listen", "ADDRESS")
 address = f"127.0.0.1:{free_port()}"
 standby = start("coordinator", "--standby", "--out", "s3://test/out", "--listen", address)
+standby.send_signal(signal.SIGSTOP)  # Once it has called the coordinator, its kernel would take the word of the stop for it.
 job = start("join", "--left", "s3://test/left", "--right", "s3://test/right", "--on", "k", "--out", "s3://test/out", "--workers", 2, "--memory", "256MiB",
             "--hosts", host, "--rendezvous", rendezvous, "--standbys", address)
 if not away.wait(60):

@@ -9,6 +9,6 @@ join = ["join", "--left", TMP / "l.parquet", "--right", TMP / "r.parquet", "--on
 long = must(lockstep(*join, "--out", TMP / "long"))
 short = lockstep(*join, "--out", TMP / "short", "--lifetime", "5s")
 said = f"{short.wall:.0f} s against {long.wall:.0f} s, with status {short.returncode}"
-if short.returncode or short.wall > 2 * long.wall:
+if short.returncode or short.wall > 1.5 * long.wall:
     bug(f"{said}: {short.said}")
 held(said)
