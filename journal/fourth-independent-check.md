@@ -74,3 +74,5 @@ Two alarms were false. A new rule expected the summary of a job that was already
 | 2 | They wait for a leftover round, which dealing has replaced. They have no counterpart |
 | 5 | They are Go tests of packages that have moved, and do not build |
 | 1 | 144 workers on dropped shortcuts: it failed once and its control once, on starved cores. It was not run after shortcuts became a choice |
+
+The eight that were not mended have been since: see [the-manual-against-the-product.md](the-manual-against-the-product.md#the-older-cases).

@@ -58,5 +58,7 @@ More `--memory` resumes such a job. The fix stays, since the bug that it mends n
 The job then finished in one run of two, in about a minute on a very busy machine. A spilled row that is too large to send [is no longer shuffled](crashes-still-ration-groups-into-failing.md) either.
 `TestALookupWithManySmallWavesGetsFewerRowsAndWavesAtEachOverrun` shows it.
 
-**Open.** In the other run its rounds were saved, but they had so few rows that the job failed and asked for a longer lifetime. Spilling before that verdict was not tried.
-[Its script](../../test/known/testdata/slow/large-waves-outlast-the-workers.py) shows that now and then.
+**Open then.** In the other run its rounds were saved, but they had so few rows that the job failed and asked for a longer lifetime. Spilling before that verdict was not tried.
+
+**No longer seen.** Its script, `large-waves-outlast-the-workers.py` in `test/known` at 46f0165c, finished in six runs of six on two busy cores. Two of those held the workers to a half and a quarter of a core, and with a quarter 0.1.0 fails.
+We did not trace which change did that.

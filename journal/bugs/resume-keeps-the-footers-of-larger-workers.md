@@ -18,5 +18,6 @@ A resume whose workers are too small for the footers or the columns is refused, 
 ended with status 0 after 45 s and spilled 744 MB. A new one took 4 s and spilled 14 MB. **Open:** with 200,000 rows it stood at 154,400 of 273,800 rows in its second round after 150 s, and was interrupted. A resume began that round again and got as far in 300 s on a busy machine, with 6.7 GB in the location. It was not seen to end, and no fix was tried. The limit on the size of a query's expressions is also checked only for the first plan; no run has tried that.
 
 Two scripts failed to show it. They stopped a job of 40,000 or 80,000 rows by a short `--round-timeout`, and resumed it with 128 MiB. It did as well as a new one. The larger job had chosen to sort even with 8 GiB.
+[A third](../../test/known/testdata/slow/many-sums-spill-after-a-resume-with-less-memory.py) shows it, with 8,000 groups that 8 GiB can hold: the resumed job writes 25 MB, and a new one 2.
 
 **Test.** `TestFootersAreFittedAgainToSmallerWorkers` in `join`.

@@ -30,7 +30,6 @@ const (
 
 // byChance are the slow scripts that show their bug in some runs only.
 var byChance = map[string]bool{
-	"large-waves-outlast-the-workers.py":                true,
 	"lookup-with-little-cpu-and-short-lives-is-slow.py": true,
 	"queued-data-starves-the-control-connection.py":     true,
 }
