@@ -4,7 +4,7 @@
 
 ## What 0.1.0's documents say
 
-One script ran 52 commands from 0.1.0's README, documents, examples and `--help`, with each version. Tables were smaller than the documents say. It compared the exit statuses, a hash of each output's rows, its types, and the names in the report, the events and the metrics.
+One script ran about 50 commands from 0.1.0's README, documents, examples and `--help`, with each version. Tables were smaller than the documents say. It compared the exit statuses, a hash of each output's rows, its types, and the names in the report, the events and the metrics.
 We also compared every command's flags, the template's parameters, and all exported names of the public Go packages with their types.
 
 | Difference | In the changelog |
@@ -14,7 +14,7 @@ We also compared every command's flags, the template's parameters, and all expor
 | A module that imports `join` does not build until `go mod tidy` | **It was not** |
 | `Args.Unreadable` has gone, and `Marks.StirredSince` has another result. Only `go doc` had them | **They were not** |
 
-Every output was the same, and no flag, field or event that those runs showed has gone. Commands that need Lambda, Slurm, Airflow or several machines were not run, and only their flags were compared.
+Every output was the same, and no flag, field or event that those runs showed has gone. The daemons and the standby ran on loopback, with today's version only. Commands that need Lambda, Slurm, Airflow or several machines were not run, and only their flags were compared.
 
 The README's commands ran on a fresh clone, all but `make test`, which is CI. So did the examples of today's pages on SQL and text. The wheel ran a join, a printed query and `deploy` in a new environment, with no Go on the `PATH`.
 
