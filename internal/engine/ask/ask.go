@@ -63,8 +63,10 @@ type Asker struct {
 
 // New returns the Asker of a round.
 func New(r Round) *Asker {
-	return &Asker{Latency: func() time.Duration { return 0 }, round: r, handlers: map[Kind]Handler{}, late: map[int]bool{}, copies: map[cause]*tally{}}
+	return &Asker{Latency: none, round: r, handlers: map[Kind]Handler{}, late: map[int]bool{}, copies: map[cause]*tally{}}
 }
+
+func none() time.Duration { return 0 }
 
 // Rank returns this rank.
 func (a *Asker) Rank() int { return int(a.round.Rank()) }

@@ -205,9 +205,9 @@ func TestNobodyIsLateByLessThanASecondCopyWouldTake(t *testing.T) {
 		a := New(n)
 		for range 2 { // The second time, it is known to be late.
 			g, began := a.Group("work", 1), time.Now()
-			g.Effort = 3 * time.Second
+			g.Effort = func() time.Duration { return 3 * time.Second }
 			g.Answered(g.Request())
-			if _, err := First(t.Context(), g, n.from(a, 0)); err != nil || !near(time.Since(began), g.Effort) {
+			if _, err := First(t.Context(), g, n.from(a, 0)); err != nil || !near(time.Since(began), g.Effort()) {
 				t.Errorf("got %v after %v", err, time.Since(began))
 			}
 		}
@@ -231,12 +231,12 @@ func TestTheTimeThatAllMakersNeedDoesNotPutOffADoubt(t *testing.T) {
 		n.takes[0] = never
 		a := New(n)
 		g, began := a.Group("work", len(n.takes)), time.Now()
-		g.Effort = time.Second
+		g.Effort = func() time.Duration { return time.Second }
 		var asking sync.WaitGroup
 		for rank := range n.takes {
 			asking.Go(func() { _, _ = First(t.Context(), g, n.from(a, rank)) })
 		}
-		if asking.Wait(); !near(time.Since(began), making+g.Effort+making) {
+		if asking.Wait(); !near(time.Since(began), making+g.Effort()+making) {
 			t.Errorf("it took %v", time.Since(began))
 		}
 	})
@@ -297,4 +297,37 @@ func TestCongestionSoonCostsNoSecondCopiesAndASilentRankStillGetsOne(t *testing.
 			t.Errorf("congestion cost %d second copies, and rank %d answered for a silent one after %v", copies, winner, took)
 		}
 	})
+}
+
+func TestEachFurtherServerInDoubtGetsTwiceAsLongForItsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{takes: []time.Duration{never, never, never, tick}}
+		a, began := New(n), time.Now()
+		for rank := range 3 {
+			a.findLate(rank)
+		}
+		g := a.Group("work", len(n.takes))
+		g.Effort = func() time.Duration { return time.Second }
+		if _, err := First(t.Context(), g, n.from(a, 0)); err != nil || !near(time.Since(began), (1+2+4)*time.Second) {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestMostRanksAreNeverInDoubtAtOnce(t *testing.T) {
+	for _, ranks := range []int{16, 1000} {
+		a := New(&network{takes: make([]time.Duration, ranks-1)})
+		for n := range 5 * ranks {
+			a.findLate(n % ranks)
+			doubted := 0
+			for rank := range ranks {
+				if a.Late(rank) {
+					doubted++
+				}
+			}
+			if doubted > ranks/2 {
+				t.Fatalf("%d of %d ranks are in doubt", doubted, ranks)
+			}
+		}
+	}
 }

@@ -15,7 +15,8 @@ const (
 	// Unsure multiplies what it takes to be late while only a minority has been quick, since those may just have less to do.
 	Unsure = 4
 	// An asker that has found more than manyLate ranks late, and more than one in manyOneIn, has met congestion, to which second copies add.
-	// It forgets who they were and doubles its patience, up to mostDoublings times. See journal/four-thousand-ranks.md.
+	// It forgets who they were and doubles its patience, up to mostDoublings times. It never believes that most ranks are late, unless they are few.
+	// See journal/four-thousand-ranks.md and journal/links-slower-than-told.md.
 	manyLate, manyOneIn, mostDoublings = 12, 32, 3
 	// Replies that share a full link can also come one after another. So they get the round's planned time on top, up to longestTurn.
 	longestTurn = 12 * time.Second
@@ -31,9 +32,9 @@ func patienceFor(open int) time.Duration { return Patience * time.Duration(max(o
 
 // A Group is requests that should take about equally long.
 type Group struct {
-	// Effort is how long a second server needs for what the first has at hand, if each request costs that anew.
+	// Effort returns how long a second server needs for what the first has at hand, if each request costs that anew.
 	// No request is late by less, unless its rank is missing. It is set before the first is made.
-	Effort time.Duration
+	Effort func() time.Duration
 	// Grace is added to the wait for a rank that is not in doubt. It is set before the first request is made.
 	Grace time.Duration
 
@@ -50,7 +51,7 @@ type Group struct {
 
 // Group begins a group of so many requests. work names them in the record of second copies.
 func (a *Asker) Group(work string, requests int) *Group {
-	return &Group{asker: a, work: work, requests: requests, lacking: most(requests), open: requests, quickest: math.MaxInt64}
+	return &Group{Effort: none, asker: a, work: work, requests: requests, lacking: most(requests), open: requests, quickest: math.MaxInt64}
 }
 
 // Answered counts a request that has all its pages. It reports whether that makes most of them.
@@ -61,14 +62,14 @@ func (g *Group) Answered(q *Request) (most bool) {
 		g.quickest, g.took = min(g.quickest, q.waited), max(g.took, q.waited)
 	}
 	g.lacking, g.open = g.lacking-1, g.open-1
-	g.linkWorks = g.linkWorks || q.byPeer || g.Effort > 0
+	g.linkWorks = g.linkWorks || q.byPeer || g.Effort() > 0
 	return g.lacking == 0
 }
 
 // spread returns by how much the group's waits differ for no fault. If answers must first be made, all wait alike for that.
 // A few say too little about the rest of the wait.
 func (g *Group) spread() time.Duration {
-	if g.Effort > 0 && g.lacking <= 0 && most(g.requests) > few {
+	if g.Effort() > 0 && g.lacking <= 0 && most(g.requests) > few {
 		return g.took - g.quickest
 	}
 	return g.took
@@ -77,13 +78,13 @@ func (g *Group) spread() time.Duration {
 // why returns the reason to ask one more server, if there is one.
 func (q *Request) why() Why {
 	g, waited, rank := q.group, q.waited-q.askedAt, q.servers[len(q.servers)-1].rank
-	if why := g.asker.doubt(rank); why == Missing || why != "" && waited >= g.Effort {
+	if why := g.asker.doubt(rank); why == Missing || why != "" && waited >= g.Effort()<<min(len(q.servers)-1, mostDoublings) {
 		return why
 	}
 	if q.Copied && len(q.servers) == 1 {
 		return Slow
 	}
-	limit := g.took + max(g.spread(), g.Effort, patienceFor(g.open))<<g.asker.doublings + g.asker.Latency()
+	limit := g.took + max(g.spread(), g.Effort(), patienceFor(g.open))<<g.asker.doublings + g.asker.Latency()
 	if g.lacking > 0 && q.timeouts == 0 {
 		limit = Unsure*limit + min(g.asker.Planned, longestTurn)
 	}
@@ -103,8 +104,9 @@ func (q *Request) why() Why {
 
 // findLate notes that a rank was, so that it is not waited for again.
 func (a *Asker) findLate(rank int) {
-	if a.late[rank] = true; len(a.late) > max(manyLate, a.Ranks()/manyOneIn) && a.doublings < mostDoublings {
-		a.doublings++
+	a.late[rank] = true
+	if n := len(a.late); n > max(manyLate, a.Ranks()/manyOneIn) && a.doublings < mostDoublings || n > max(few, a.Ranks()/2) {
+		a.doublings = min(a.doublings+1, mostDoublings)
 		clear(a.late)
 	}
 }

@@ -186,13 +186,13 @@ func (r *race[T]) onResult(server int, answer *T, err error) {
 	r.end()
 }
 
-func nth[T any](all iter.Seq[T], n int) (none T, ok bool) {
+func nth[T any](all iter.Seq[T], n int) (zero T, ok bool) {
 	for one := range all {
 		if n--; n < 0 {
 			return one, true
 		}
 	}
-	return none, false
+	return zero, false
 }
 
 // asks notes that the nth server is asked, and returns the context in which its bytes are counted.

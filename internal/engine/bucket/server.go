@@ -319,12 +319,18 @@ func (s *Server) standIn(buckets split.BucketSpan) *holding {
 	return h
 }
 
-// awaitTurn takes a token of refetching, and reports whether it has had to wait. Among many ranks the own fill comes first, for a while:
-// until that is in, the owner's is hardly overdue.
-func (s *Server) awaitTurn() (waited bool) {
-	if waited = s.crowdWait() > 0 && !s.filled.ended(); waited {
-		ctx, cancel := context.WithTimeout(s.ctx, s.crowdWait())
-		defer cancel()
+// awaitTurn takes a token of refetching, and reports whether it has had to wait. The own fill comes first: until that is in, the owner's is hardly
+// overdue, and a copy would slow the makers that both wait for. For a missing owner, that holds only among many ranks, and for a while.
+// See journal/links-slower-than-told.md.
+func (s *Server) awaitTurn(missing bool) (waited bool) {
+	if waited = !s.filled.ended() && (!missing || s.crowdWait() > 0); waited {
+		ctx := s.ctx
+		if missing {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, s.crowdWait())
+			defer cancel()
+		}
+		s.Start()
 		_ = s.filled.wait(ctx)
 	}
 	waited = waited || len(s.refetching) == cap(s.refetching)
@@ -337,7 +343,7 @@ func (s *Server) copy(h *holding) error {
 	owner := s.Layout.Owner(int(h.buckets.From))
 	share, posted, err := s.about(owner)
 	if err == nil && s.fills(h.buckets) && posted.Where == nil {
-		if s.awaitTurn() {
+		if s.awaitTurn(s.Round.Missing(lockstep.Rank(owner))) {
 			share, posted, err = s.about(owner)
 		}
 		if err == nil && posted.Where == nil {

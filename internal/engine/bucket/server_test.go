@@ -38,3 +38,22 @@ func TestBucketsAreCopiedAtOnceIfAllAskAndSeldomForOneBriefDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestALateOwnersRowsAreFetchedOnlyAfterTheOwnAndAMissingOnesSooner(t *testing.T) {
+	const ownFill = time.Minute
+	for _, test := range []struct {
+		ranks   int
+		missing bool
+		want    time.Duration
+	}{{16, false, ownFill}, {1016, false, ownFill}, {16, true, 0}, {1016, true, 10 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &Server{Config: Config{Layout: &Layout{}}, ctx: t.Context(), filled: newTask(), refetching: make(chan struct{}, 1)}
+			s.Layout.Ranks = test.ranks
+			s.start.Do(func() { time.AfterFunc(ownFill, func() { _ = s.filled.end(nil) }) })
+			began := time.Now()
+			if waited := s.awaitTurn(test.missing); time.Since(began) != test.want || waited != (test.want > 0) {
+				t.Errorf("%+v: it waited for %v", test, time.Since(began))
+			}
+		})
+	}
+}

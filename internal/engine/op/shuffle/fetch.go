@@ -86,11 +86,14 @@ func (f *Filling) newFetch(buckets split.BucketSpan, each func(int64, []byte) er
 	g.large = semaphore.NewWeighted(g.largeSize)
 	for range tiers {
 		siblings := f.asker.Group(f.Name, makers)
-		siblings.Effort = f.Remaking
+		siblings.Effort = f.remaking
 		g.tiers = append(g.tiers, tier{siblings, make(chan struct{})})
 	}
 	return g
 }
+
+// remaking returns how long a second maker would need for a morsel. Links and cores may be slower than the plan was told, and then this rank's are too.
+func (f *Filling) remaking() time.Duration { return max(f.Remaking, time.Duration(f.making.Load())) }
 
 // firstOf returns the request for the first page of a maker's nth morsel.
 func (g *fetch) firstOf(maker, n int) request {

@@ -38,6 +38,7 @@ func (f *Filling) source(maker, n int) (*source, error) {
 type reader struct {
 	*Filling
 	unasked bool
+	began   time.Time
 
 	// The rest is guarded by the cache's mutex.
 	turns     []*turn        // of which the first is being read
@@ -100,7 +101,7 @@ func (f *Filling) inherit(maker, n int) {
 }
 
 func (f *Filling) startReader(unasked bool, sources ...*source) *reader {
-	r := &reader{Filling: f, unasked: unasked, holds: map[*piece]int{}, askedAt: time.Now(), weighedAt: time.Now()}
+	r := &reader{Filling: f, unasked: unasked, began: time.Now(), holds: map[*piece]int{}, askedAt: time.Now(), weighedAt: time.Now()}
 	var morsels []Morsel
 	var awaited mask
 	if unasked {
@@ -195,6 +196,9 @@ func (r *reader) unload(ctx context.Context, l load) error {
 			l.count.PieceBalance += place.Cut * t.sumBefore(partition, n)
 		}
 		t.complete, t.count, t.bareSums, r.turns = true, l.count, l.bareSums, r.turns[1:]
+		if made := r.Morsels[r.asker.Rank()] - len(r.turns); r.unasked && made > 0 {
+			r.making.Store(int64(time.Since(r.began)) / int64(made))
+		}
 	}
 	c.makeRoom(0)
 	t.changed.fire()

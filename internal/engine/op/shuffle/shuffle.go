@@ -45,7 +45,7 @@ type Fill struct {
 	Morsel func(ctx context.Context, maker, n int) (Morsel, error)
 	// Away has, in order, the ranks that are asked for a morsel only after all others.
 	Away []int
-	// Remaking is about how long a morsel takes to make again.
+	// Remaking is how long the plan expects a morsel to take to make again.
 	Remaking time.Duration
 
 	// Unasked says that this rank makes its own morsels for all buckets, before they are asked for.
@@ -123,6 +123,7 @@ type Filling struct {
 	next    *Filling
 	started sync.Once
 	refused atomic.Bool
+	making  atomic.Int64 // the mean time that its own morsels have taken
 	morsels sync.Map // of func() (*source, error), by maker and number
 	remade  sync.Map // has those for which this rank has turned to a second maker
 	cutters op.Spares[Cutter]
