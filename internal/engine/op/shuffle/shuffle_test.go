@@ -302,3 +302,17 @@ func TestAReflaggingRemembersNoMoreKeysThanItHasRoomForWhetherItReadsThemOrNot(t
 		}
 	}
 }
+
+func TestASecondMakerIsExpectedToBeNoQuickerThanTheRankItself(t *testing.T) {
+	for planned, want := range map[time.Duration]time.Duration{time.Second: 4 * time.Second, time.Minute: time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 4, 3, 4*batchRows, 4)
+			w.batchTime, w.Remaking = time.Second, planned
+			w.begin()
+			w.check(w.finish())
+			if got := w.ranks[0].filling.newFetch(split.BucketSpan{To: 1}, nil).tiers[0].siblings.Effort(); (got - want).Abs() > want/10 {
+				t.Errorf("a morsel takes 4 s, the plan says %v, and a second maker gets %v", planned, got)
+			}
+		})
+	}
+}
