@@ -103,6 +103,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [uneven-and-faulty-jobs](uneven-and-faulty-jobs.md): eight hard jobs against their clean twins, with every run.
 - [slow-links](slow-links.md): a gauge for each link, a round that ends to go on without many slow ones, and rounds that fill a life.
 - [who-is-late](who-is-late.md): estimates that make fewer needless copies, the price of the minute, and steady deaths.
+- [the-end-of-a-round](the-end-of-a-round.md): a worker keeps the input and the second copies that a round has fetched, and why short lives still cost.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [passes-that-workers-outlast](passes-that-workers-outlast.md): while workers keep dying, a shuffle or a fill is given up and cut into small passes.
 - [spools](spools.md): a rank keeps all parts of a spool in one object for each seal, with a sum in every block and a small index for each part.
@@ -114,6 +115,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [match-flags](match-flags.md): an owner records which keys it has heard, and the rest are told in the next round, so a lost flag voids no file.
 - [filling-by-pull](filling-by-pull.md): rows are fetched from whoever can make them, when a request is late, and whom a maker waits for.
 - [second-copies-at-scale](second-copies-at-scale.md): on 1,000 workers needless second copies feed on themselves, so they are rationed.
+- [links-slower-than-told](links-slower-than-told.md): copies of late owners' buckets slowed the makers that everybody waited for, so the own fill comes first.
 - [merged-requests](merged-requests.md): corners merge small requests, and three loops in which load made more load.
 - [the-tail-of-a-thousand](the-tail-of-a-thousand.md): why the last of 1,000 ranks were late, and what small calls cost.
 - [quick-evictions](quick-evictions.md): the rival design, which replaces a suspect at once, and why it lost.

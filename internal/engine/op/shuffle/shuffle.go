@@ -124,8 +124,8 @@ type Filling struct {
 	started sync.Once
 	refused atomic.Bool
 	making  atomic.Int64 // the mean time that its own morsels have taken
-	morsels sync.Map // of func() (*source, error), by maker and number
-	remade  sync.Map // has those for which this rank has turned to a second maker
+	morsels sync.Map     // of func() (*source, error), by maker and number
+	remade  sync.Map     // has those for which this rank has turned to a second maker
 	cutters op.Spares[Cutter]
 
 	readers []*reader // guarded by the cache's mutex
