@@ -354,13 +354,15 @@ func (s *Server) makeRoom(bytes int64) bool {
 	return fits()
 }
 
-// awaitTurn takes a token of refetching, and reports whether it has had to wait. Among many ranks the own fill comes first, for a while:
-// until that is in, the owner's is hardly overdue.
-func (s *Server) awaitTurn() (waited bool) {
-	if waited = s.crowdWait() > 0 && !s.filled.ended(); waited {
-		ctx, cancel := context.WithTimeout(s.ctx, s.crowdWait())
-		defer cancel()
+// awaitTurn takes a token of refetching, and reports whether it has had to wait. The own fill comes first: until that is in, the owner's is hardly
+// overdue, and a copy would slow the makers that both wait for. For a missing owner, that holds only among many ranks, and for a while.
+// See journal/links-slower-than-told.md.
+func (s *Server) awaitTurn(missing func() bool) (waited bool) {
+	s.Start()
+	for began := time.Now(); !s.filled.ended() && s.ctx.Err() == nil && (!missing() || time.Since(began) < s.crowdWait()); waited = true {
+		ctx, cancel := context.WithTimeout(s.ctx, ask.Patience/5)
 		_ = s.filled.wait(ctx)
+		cancel()
 	}
 	waited = waited || len(s.refetching) == cap(s.refetching)
 	s.refetching <- struct{}{} // Those who have the tokens end with the round.
@@ -372,7 +374,7 @@ func (s *Server) copy(h *holding) error {
 	owner := s.Layout.Owner(int(h.buckets.From))
 	share, posted, err := s.about(owner)
 	if err == nil && s.fills(h.buckets) && posted.Where == nil {
-		if s.awaitTurn() {
+		if s.awaitTurn(func() bool { return s.Round.Missing(lockstep.Rank(owner)) }) {
 			share, posted, err = s.about(owner)
 		}
 		if err == nil && posted.Where == nil {
