@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,8 +19,9 @@ func coordinatorFaults() map[string]scenario {
 		"coordinator-wakes-after-the-clean-up":       wakeAfterCleanUp(false, on("accepted", 3, freezeSelf)),
 		"coordinator-wakes-after-the-clean-up-on-s3": wakeAfterCleanUp(true, on("accepted", 3, freezeSelf)),
 		"coordinator-and-workers-killed-together": {faults: []string{
-			on("shuffled", 3, `"do": "kill", "count": 2`), on("evicted", 3, killSelf),
-			on("shuffled", 5, killSelf), on("finished", 5, killSelf), on("admitted", 5, killSelf),
+			on("shuffled", 3, `"do": "kill", "count": 2`), on("evicted", 0, killSelf),
+			on("shuffled", 5, killSelf), on("finished", 5, killSelf),
+			fmt.Sprintf(`{"on": {"event": "admitted", "nth": %d}, %s}`, workers+3, killSelf), // The first successor of those two, in whichever round.
 			on("shuffled", 6, `"do": "freeze", "self": true, "for": "5s"`), on("shuffled", 6, `"do": "kill", "role": "coordinator"`),
 		}},
 		"a-replaced-worker-finds-the-next-coordinator-first": {script: replacedWorkerComesFirst, faults: []string{

@@ -52,7 +52,7 @@ type scenario struct {
 	// slow ones mostly wait, so they take fewer cores.
 	slow bool
 	// needsCores says that a lack of CPU would be one more fault, and one that the scenario does not allow for:
-	// its workers live for seconds, or no healthy rank may be late. Such ones run before all others.
+	// its workers live for seconds, no healthy rank may be late, or it computes for long. Such ones run before all others.
 	needsCores bool
 	// ownData is set if it changes its input.
 	ownData bool

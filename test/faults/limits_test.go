@@ -18,9 +18,11 @@ func limitFaults() map[string]scenario {
 			if s.count(func(e promises.Event) bool { return e.Kind == "stepped" && e.Round == lastRound }) > 0 {
 				requireInjected(s.T, last, s.events())
 			}
+			isEarlier := func(e promises.Event) bool { return e.Kind == "opened" && e.Round < lastRound }
+			before := s.count(isEarlier)
 			s.succeed(s.startWith([]string{on("stepped", 0, killSelf)}, limit(s.data.Want.Rows)...))
-			if n := s.count(func(e promises.Event) bool { return e.Kind == "opened" && e.Round == lastRound-1 }); n != 1 {
-				s.Errorf("the last round but one was opened %d times", n)
+			if n := s.count(isEarlier) - before; n > 0 {
+				s.Errorf("the second command opened %d rounds that were saved", n)
 			}
 		}},
 	}

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +17,10 @@ import (
 func spillFaults() map[string]scenario {
 	all := map[string]scenario{}
 	for seed := range uint64(len(spillKinds)) {
-		all[fmt.Sprint("spilled-", spillKinds[seed])] = drawSpill(seed)
+		sc := drawSpill(seed)
+		// Such a one makes 25,000 requests, and takes a third of hangTimeout when it has the server to itself.
+		sc.needsCores = sc.s3 && slices.Contains(sc.flags, "store")
+		all[fmt.Sprint("spilled-", spillKinds[seed])] = sc
 	}
 	return all
 }
