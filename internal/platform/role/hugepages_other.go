@@ -2,4 +2,4 @@
 
 package role
 
-func useHugePages(int64) {}
+func useHugePages(int) {}
