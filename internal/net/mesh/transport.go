@@ -59,7 +59,24 @@ type buffers struct {
 // maxOverhead is more than TLS adds to one write.
 const maxOverhead = 1 << 10
 
-var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+// spareBuffers has as many as were ever in use at once, which in a worker is one. A sync.Pool would make one for each core, and again after collections.
+var spareBuffers = make(chan *buffers, 64)
+
+func borrowBuffers() *buffers {
+	select {
+	case b := <-spareBuffers:
+		return b
+	default:
+		return new(buffers)
+	}
+}
+
+func (b *buffers) giveBack() {
+	select {
+	case spareBuffers <- b:
+	default:
+	}
+}
 
 // spareSockets is negative after an accept that went over the capacity.
 func (t *transport) spareSockets() int { return t.capacity - len(t.sockets) }
@@ -256,8 +273,8 @@ func (t *transport) flushAll() {
 	if n == 0 {
 		return
 	}
-	b := bufferPool.Get().(*buffers)
-	defer bufferPool.Put(b)
+	b := borrowBuffers()
+	defer b.giveBack()
 	for i := range n {
 		l := t.dirty[i]
 		l.dirty, l.out.merger.held = false, 0
