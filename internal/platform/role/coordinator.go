@@ -204,12 +204,8 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan, Deal: programs[i].Deal,
 	}
 	spareMemory(&c)
-	useHugePages(plansHugeHeap)
 	return c.Run(ctx)
 }
-
-// plansHugeHeap holds the samples of a usual first plan, for which all workers wait.
-const plansHugeHeap = 128 << 20
 
 // spareMemory has garbage collected sooner in a job of many files. What is known of those would otherwise take twice its size.
 func spareMemory(c *coordinator.Coordinator) {

@@ -2,4 +2,4 @@
 
 package role
 
-func useHugePages(int) {}
+func useHugePages(int64) {}

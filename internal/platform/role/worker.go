@@ -111,15 +111,9 @@ func prepare(s *control.Settings, stores *store.Client) {
 	if collector.Pace(s.Memory >= roomyMemory); s.Memory < roomyMemory {
 		forgetConstants()
 	}
-	if s.Memory >= 2*workersHugeHeap {
-		useHugePages(workersHugeHeap)
-	}
+	useHugePages(s.Memory)
 	debug.SetMemoryLimit(memory.Heap)
 }
-
-// workersHugeHeap is how much of the heap is put on huge pages. A worker with less than
-// twice that goes without, since they round its memory up.
-const workersHugeHeap = 1 << 30
 
 // A worker with roomyMemory spends a few megabytes to save time, and a smaller one time to save memory.
 const roomyMemory = 1 << 30

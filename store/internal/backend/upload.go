@@ -119,8 +119,6 @@ func (u *Upload) buffered() int64 { return u.size - u.filling.Offset }
 // rest of one that was too small for that would wait for all of the next. So its part is cut off only if that leaves enough.
 func (u *Upload) fullPart() (size int64, full bool) {
 	switch b := u.budget; {
-	case u.Sink.LeastPart() == 0 && b.FlushInterval == 0: // As in a directory: writes are not scarce, and to hold more is only fresh memory.
-		return request.SmallestPart, u.buffered() >= request.SmallestPart
 	case u.expectsSeals:
 		return min(b.PartSize, max(b.LongestSealed-request.SmallestPart, request.SmallestPart)), u.buffered() >= b.LongestSealed
 	case u.flushed:

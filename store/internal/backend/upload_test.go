@@ -121,31 +121,6 @@ func TestEverySpurtOfFiveMebibytesCanBeSealedOnceItsPartsAreDurable(t *testing.T
 	})
 }
 
-// An anySizeSink takes parts of any size, as a directory does.
-type anySizeSink struct{ *slowSink }
-
-func (anySizeSink) LeastPart() int64 { return 0 }
-
-func TestLittleIsHeldBackWhereWritesAreNotScarce(t *testing.T) {
-	data := make([]byte, 13<<20)
-	_, _ = rand.Read(data)
-	for interval, want := range map[time.Duration][16]int64{0: {5, 5, 2, 1}, time.Millisecond: {12, 1}} {
-		synctest.Test(t, func(t *testing.T) {
-			to := anySizeSink{&slowSink{T: t, written: data}}
-			u := NewUpload(t.Context(), request.NewClient(contract.Limits{FlushInterval: interval}), "key", to, nil)
-			u.ExpectSeals()
-			_, _ = u.Write(data[:12<<20])
-			if seal, err := u.Seal(false)(); err != nil || !seal.Open || seal.Hash != contract.Hash(data[:12<<20]) {
-				t.Errorf("the seal is %+v: %v", seal, err)
-			}
-			_, _ = u.Write(data[12<<20:])
-			if _, err := u.Finish(); err != nil || to.mebibytes != want {
-				t.Errorf("with an interval of %v the parts have %v MiB, not %v: %v", interval, to.mebibytes, want, err)
-			}
-		})
-	}
-}
-
 func TestNothingFollowsASealThatIsTooSmallForAPart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		u := NewUpload(t.Context(), request.NewClient(contract.Limits{}), "key", &slowSink{T: t, written: []byte("ab")}, nil)
