@@ -42,6 +42,24 @@ func TestBucketsAreCopiedAtOnceIfAllAskAndSeldomForOneBriefDoubt(t *testing.T) {
 	}
 }
 
+func TestALateOwnersRowsAreFetchedOnlyAfterTheOwnAndAMissingOnesSooner(t *testing.T) {
+	const ownFill = time.Minute
+	for _, test := range []struct {
+		ranks              int
+		missingAfter, want time.Duration
+	}{{16, time.Hour, ownFill}, {1016, time.Hour, ownFill}, {16, 0, 0}, {16, time.Second, time.Second}, {1016, 0, 10 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &Server{Config: Config{Layout: &Layout{}}, ctx: t.Context(), filled: newTask(), refetching: make(chan struct{}, 1)}
+			s.Layout.Ranks = test.ranks
+			s.start.Do(func() { time.AfterFunc(ownFill, func() { _ = s.filled.end(nil) }) })
+			began := time.Now()
+			if waited := s.awaitTurn(func() bool { return time.Since(began) >= test.missingAfter }); time.Since(began) != test.want || waited != (test.want > 0) {
+				t.Errorf("%+v: it waited for %v", test, time.Since(began))
+			}
+		})
+	}
+}
+
 func TestASecondCopyIsKeptForLaterRoundsOfLookupsWhileThereIsRoom(t *testing.T) {
 	step := func(ctx context.Context, r *lockstep.Round) error {
 		if r.Rank() != 1 {
