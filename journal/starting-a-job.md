@@ -58,3 +58,39 @@ Medians of three turns at scale 10, as CPU-seconds and in brackets seconds. Ours
 From 8 threads to all cores DuckDB's CPU grows 1.41 times, and ours 1.57 times. With 8 threads on each side these seven take 1.2 to 1.3 times DuckDB's CPU, and with all cores on each side 1.35.
 
 **The lab's default stays.** One thread a worker would show a third less CPU, and make each of these jobs take 1.3 to 1.7 times as long. A user waits for the seconds, and a function is billed by them.
+
+## The whole of TPC-H
+
+All 22 queries at scale 10 on 8 workers and 32 quiet cores, against DuckDB's 8 threads. Each figure is the geometric mean of a turn's ratios of CPU time, and every answer was checked.
+
+| Commit | Has | Three turns |
+|---|---|---|
+| 6447b8fe | | 1.68, 1.64, 1.67 |
+| 33ba8d38 | The cheaper start, in turns with the line above | 1.64, 1.62, 1.61 |
+| f6f34599 | Also one pair of buffers for a worker's links. A `sync.Pool` had made eight, which was 4 MB and 0.9% of a profile | 1.65, 1.60, 1.59 |
+
+## What did not help
+
+| Tried | Result |
+|---|---|
+| The coordinator's first 128 MiB on huge pages (5580fb8c). Its samples take 20,000 faults while all workers wait | Queries 2, 11, 16 and 22 took 2.17, 2.23 and 2.23 times DuckDB's CPU, for 2.31, 2.27 and 2.28. But on cold memory the coordinator of query 2 took 0.57 s for 0.39, and a user's first job is cold. Taken back |
+| Writing to a directory in parts of 5 MiB (708ab051). Holding 32 MiB back was 7.6% of the nightly join on cold memory | A worker's peak fell from 260 MB to 240. On a quiet machine the join took 58, 54 and 56 CPU-seconds, for 57, 55 and 58, and it syncs three times as often. Taken back |
+| Counting a sample's repeated strings by their hashes in a map, and not by a dictionary | 65 and 95 ms in three queries, for 77 and 91 |
+
+These were weighed and not built:
+
+- **Hashing the source in place,** by reflection on `embed.FS`. It would save about 2 ms a process, and break with any change to that type. Most of what is left is page faults on the files.
+- **Huge pages from a process's first instruction.** Three fifths of a job's faults are in the first 7 MB of each heap. Go maps its heap 4 MiB at a time, which loses any advice, so this too takes a collection. It would serve only our own command, beside the way that serves all programs.
+
+## What stands in the way
+
+**No goal is met.** TPC-H takes 1.60 times DuckDB's CPU where the goal is 1.2, and queries 2, 16, 18 and 22 are over 2.
+
+1. The threads, as above. On the seven queries that were timed both ways, that is 1.9 for 1.2 to 1.3.
+2. The start, now 0.84 CPU-seconds, of which half is the kernel's. DuckDB needs 0.9 to 1.2 for all of queries 2, 11, 16 and 22. Nothing that is left has over 5% of it.
+3. The coordinator's samples and plans: an eighth of eight queries at scale 5. A third of that expands whole dictionaries for a few thousand rows, and counts strings that the output may never have.
+4. Groups that are sent, in queries 10, 13, 16 and 18 and in `burden`. A worker allocates about 95 MB for a query, in dozens of places of which the largest has 12.
+
+Apart from Snappy's two kernels, at 7%, no function of ours has 1% of all 22 queries.
+
+The nightly join takes DuckDB's CPU, where the goal is 0.6 of it. With Snappy a quarter of it writes pages, half of that through dictionaries, a fifth or more is fresh memory, and 7% is the kernel's copies of the files.
