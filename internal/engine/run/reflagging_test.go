@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -56,14 +57,16 @@ func (w *world) joinPastADeafOwner(args join.Args, deaf lockstep.Rank) (decided 
 }
 
 func TestLostFlagsAreToldTheKeysOfTheirOwnMorsels(t *testing.T) {
-	// Only the second half of the larger table has partners, from a first row on. So another morsel's keys would set other flags.
+	// The larger table has partners from a first row on. So another morsel's keys would set other flags.
+	// Where half of it has none, the lookup has a filter. Only without one does a rank keep the keys that it has asked for.
 	const rows, unasked = 1 << 17, 100
-	for how, c := range map[join.Kind]struct {
+	for _, c := range []struct {
+		how   join.Kind
 		first int64
 		deaf  lockstep.Rank
-	}{join.Right: {rows/2 + 1024, 3}, join.Semi: {rows/2 + 1024, 0}, join.Anti: {rows / 2, 1}} {
-		first, paired := c.first, (rows-c.first)/4
-		t.Run(string(how), func(t *testing.T) {
+	}{{join.Right, rows/2 + 1024, 3}, {join.Semi, rows/2 + 1024, 0}, {join.Anti, rows / 2, 1}, {join.Right, 1024, 2}} {
+		how, first, paired := c.how, c.first, (rows-c.first)/4
+		t.Run(fmt.Sprint(how, " from ", first), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, lockstep.ExchangeDirect)
 			large := w.scan(rows, func(i int64) row { return row{i / 4} })
