@@ -30,7 +30,7 @@ const (
 	ranks    = "internal/coordinator/machine/ranks.go"
 	begin    = "internal/location/begin.go"
 	publish  = "internal/location/publish.go"
-	location = "./internal/location"
+	location = "./internal/location -timeout 1h" // On a busy machine, the usual timeout would pass for a catch.
 	deal     = "internal/engine/schedule/round.go"
 	hearing  = "internal/engine/op/lookup/hearing.go"
 	batch    = "internal/engine/run/batch.go"
@@ -39,7 +39,7 @@ const (
 	fill     = "internal/engine/run/fill.go"
 	running  = "./internal/engine/run -run TestLostFlags|MadeAgain|OpenPass"
 	dealt    = "./internal/engine -run TestOthersFinish|TestMatchFlags"
-	api      = "-C test ./api"
+	api      = "-C test ./api -run "
 	admit    = "internal/exchange/machine.go"
 	flags    = "internal/engine/bucket/flags.go"
 	sorter   = "internal/engine/op/shuffle/sort.go"
@@ -68,7 +68,7 @@ var mutants = []mutant{
 	{1, "skip the conservation check", rounds, "if sent != received {", "if false {", machines},
 	{1, "trust a replacement's stream", "internal/exchange/receiver.go", "case mix(s.digest, sum) != d.Digest:", "case false:", machines},
 	{1, "take a batch twice", "internal/exchange/receiver.go", "case d.Seq < s.accepted:", "case false:", machines},
-	{1, "leave out a file that was not closed", "internal/worker/file.go", `err = errors.New("the step left an output file open")`, "", api},
+	{1, "leave out a file that was not closed", "internal/worker/file.go", `err = errors.New("the step left an output file open")`, "", api + "TestErrorsEndAJobInBoundedTime"},
 	{1, "commit without covering the input", "internal/engine/planner/steps.go", "p.mustRead() && err != nil", "false && err != nil", "./internal/engine/planner"},
 	{1, "count a morsel twice", take, "	probe.remove(rows)\n", "", schedule},
 	{1, "keep seals that overlap", "internal/engine/schedule/cover.go", "if !units.Meets(s.Units) {", "if !units.Covers(s.Units) {", schedule},
@@ -132,13 +132,13 @@ var mutants = []mutant{
 	{1, "destroy uploads without reading the claim", begin, "if err := check(ctx); err != nil {", "if err := ctx.Err(); err != nil {", location},
 	{2, "skip the sync of a file", "store/internal/dirstore/directory.go", "TotalSize(parts))\n\treturn f.Sync()", "TotalSize(parts))\n\treturn nil", "./store/internal/dirstore"},
 	{2, "skip the sync of a directory", "store/internal/dirstore/directory.go", "defer f.Close()\n\treturn f.Sync()", "defer f.Close()\n\treturn nil", "./store/internal/dirstore"},
-	{2, "report a checkpoint whose write failed", "internal/worker/round.go", "err, cancelled = uploadErr,", "_, cancelled = uploadErr,", api},
-	{2, "use a corrupt checkpoint", "internal/worker/checkpoint.go", "case !intact:", "case false:", api},
-	{2, "drop the log's fence", "internal/joblog/stored.go", "keysOf(e.Job, e.Number).Create(ctx, s,", "s.Put(ctx, Key(e.Job, e.Number),", api},
+	{2, "report a checkpoint whose write failed", "internal/worker/round.go", "err, cancelled = uploadErr,", "_, cancelled = uploadErr,", api + "TestARoundIsNotSavedWithoutItsState"},
+	{2, "use a corrupt checkpoint", "internal/worker/checkpoint.go", "case !intact:", "case false:", api + "TestWhatTheStoreLosesIsComputedAgain"},
+	{2, "drop the log's fence", "internal/joblog/stored.go", "keysOf(e.Job, e.Number).Create(ctx, s,", "s.Put(ctx, Key(e.Job, e.Number),", api + "TestACoordinatorThatWasTakenOverSavesNothing"},
 	{2, "accept an older attempt's checkpoint", rounds, "m.phase == writing || attempt != m.log.Attempt ||", "m.phase == writing ||", machines},
 	{3, "open the next round before it is logged", rounds, "m.do(Append{e})", "m.do(Append{e})\nm.Appended(e)", machines},
 	{3, "count one rank's checkpoint twice", rounds, "attempt != m.log.Attempt || m.attempt.checkpoints[r] != nil {", "attempt != m.log.Attempt {", machines},
-	{3, "open a barrier early", "internal/exchange/collectives.go", "_, err := x.AllReduce(ctx, nil, concatenate)", "_, err := x.Broadcast(ctx, 0, nil)", api},
+	{3, "open a barrier early", "internal/exchange/collectives.go", "_, err := x.AllReduce(ctx, nil, concatenate)", "_, err := x.Broadcast(ctx, 0, nil)", api + "TestABarrierOpensOnlyWhenAllHaveCome"},
 	{4, "take a replaced worker's frames", admit, "case f.From.Incarnation < m.roster[f.From.Rank]:", "case false:", machines},
 	{4, "take an answer from a replaced worker", admit, "case f.From.Incarnation < m.roster[f.From.Rank]:", "case f.From.Incarnation < m.roster[f.From.Rank] && f.Kind != wire.Reply:", machines},
 	{4, "answer a replaced worker's request to its successor", admit, "m.server.restart(p.Rank)", "", machines},
