@@ -103,6 +103,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [uneven-and-faulty-jobs](uneven-and-faulty-jobs.md): eight hard jobs against their clean twins, with every run.
 - [slow-links](slow-links.md): a gauge for each link, a round that ends to go on without many slow ones, and rounds that fill a life.
 - [who-is-late](who-is-late.md): estimates that make fewer needless copies, the price of the minute, and steady deaths.
+- [the-end-of-a-round](the-end-of-a-round.md): a worker keeps the input and the second copies that a round has fetched, and why short lives still cost.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [passes-that-workers-outlast](passes-that-workers-outlast.md): while workers keep dying, a shuffle or a fill is given up and cut into small passes.
 - [spools](spools.md): a rank keeps all parts of a spool in one object for each seal, with a sum in every block and a small index for each part.
@@ -162,6 +163,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [fresh-memory](fresh-memory.md): a worker asks for huge pages, and a small share gets small batches, since touching memory is its main cost.
 - [cpu-profile](cpu-profile.md): where a join's CPU goes. Its ratio to DuckDB hangs on whether the host has taken free memory back.
 - [cpu-of-queries](cpu-of-queries.md): what every job paid before its first row, when to collect garbage, and what is left of the gap to DuckDB.
+- [starting-a-job](starting-a-job.md): what fifteen processes did before the first row, and why busy neighbours raise the CPU of DuckDB as they do ours.
 - [what-a-table-is](what-a-table-is.md): a file or a column is read, reported or refused, and metadata is rebuilt column by column.
 - [committed-files](committed-files.md): a table is its committed files or is refused, and a file's name says where the record is, so a plain table pays nothing.
 - [tables-from-python](tables-from-python.md): a list declares what Delta and Iceberg keep apart from their files, and what it cannot declare is refused.

@@ -161,7 +161,7 @@ func (t *taker) keep(at int, chosen []*Seal) (sum plan.Count) {
 
 func (t *taker) takeScan() error {
 	at, probe := t.Planned.find(plan.Scanning), &t.Tables[skew.Probe]
-	if at < 0 {
+	if probe.Stopped = nil; at < 0 {
 		return nil
 	}
 	chosen, rows := t.choose(at, nil)
@@ -182,7 +182,22 @@ func (t *taker) takeScan() error {
 	}
 	probe.Outcomes.Add(t.keep(at, chosen).Outcomes)
 	probe.remove(rows)
+	probe.Stopped = t.stopped(rows)
 	return probe.cover(rows)
+}
+
+// stopped returns a Table's Stopped, if most ranks have left rows. If only a few have, those were late, and others should have their rows.
+func (t *taker) stopped(covered plan.Ranges) []int64 {
+	rows, stopped := slices.Repeat([]int64{-1}, t.Ranks), 0
+	for rank := range rows {
+		if left := plan.RangesOf(t.Planned.Slices[skew.Probe][rank]).Without(covered); len(left) > 0 {
+			rows[rank], stopped = int64(left[0].From), stopped+1
+		}
+	}
+	if len(covered) == 0 || 2*stopped <= t.Ranks {
+		return nil
+	}
+	return rows
 }
 
 func (t *taker) takeLoad() error {
