@@ -106,11 +106,12 @@ func (p *step) giveUpForTime() bool {
 	return p.Overruns > 1 && p.giveUpBroadcast() || p.Overruns >= lastButOne && (p.giveUpBuckets() || p.giveUpLoading())
 }
 
-// giveUpBuckets divides the step's set, as if for want of memory, if a round that only writes a few of its buckets is too long. No round can have less than one.
+// giveUpBuckets divides the step's set, as if for want of memory, if a round is too long that only writes a few of its buckets, or gives
+// them an open pass. No round can have less than one bucket, and an open pass cannot be cut anew.
 func (p *step) giveUpBuckets() bool {
 	const pieces = 8
 	work := p.Progress.Planned.Work
-	if len(work) != 1 || work[0].Action != plan.Deciding || p.spec.Load == nil || p.Sides[skew.Build].Rows <= int64(p.Progress.Set.Buckets) {
+	if len(work) != 1 || work[0].Action != plan.Deciding && work[0].Again == nil || p.spec.Load == nil || p.Sides[skew.Build].Rows <= int64(p.Progress.Set.Buckets) {
 		return false
 	}
 	if merge := p.spec.Loaded[0].Merge; merge == nil || len(merge.Groups) > 0 {

@@ -36,6 +36,9 @@ func (w *world) ask(sql string) {
 func (w *world) runOnlyWhatFits(crashes bool, isTooMuch func(*plan.Task) bool) {
 	mostReplans, replanned := map[bool]int{false: 3, true: 2}[crashes], false
 	w.runAs(lockstep.Program{Elastic: true, Plan: func(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		if w.saving != nil {
+			w.saving(s)
+		}
 		first, err := query.Plan(ctx, s)
 		next := first
 		for n := 0; err == nil && !next.Commit && isTooMuch(new(taskOf(next.Common))); n++ {
@@ -227,6 +230,26 @@ func TestASetIsDividedIfOneOfItsBucketsOutlastsAWorker(t *testing.T) {
 			w.expect(append(pairs, alone...), 0)
 		})
 	})
+}
+
+// Round 1 is saved without the buckets of rank 1, as when it is ended with their worker's life. No round can then give them its pass.
+func TestASetIsDividedIfABucketsOpenPassOutlastsAWorker(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, lockstep.ExchangeDirect)
+	want := w.facts().rows
+	w.ask("SELECT DISTINCT * FROM a")
+	w.saving = func(s *lockstep.Saved) {
+		for i, seal := range must(planner.DecodeSeals(s.Seals)) {
+			if s.Round == 1 && seal.Share == 1 {
+				s.Seals[i].Note, s.Seals[i].Rows = encode(plan.Seal{Says: plan.Dropped}), 0
+			}
+		}
+	}
+	w.runOnlyWhatFits(false, func(task *plan.Task) bool {
+		isOpen := func(w plan.Work) bool { return w.Again != nil }
+		return slices.ContainsFunc(task.Work, isOpen) && task.Query.Tables[skew.Build].URL != "the rows of an earlier step"
+	})
+	w.expect(want, 0)
 }
 
 // Such a part cannot be divided, so a shortage in its round would fail the job. One is reported for the first set, and for any empty part.

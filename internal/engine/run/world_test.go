@@ -62,7 +62,9 @@ type world struct {
 	files  []plan.Piece // by table
 	// calling is told of each request before it is sent.
 	calling func(ctx context.Context, r *lockstep.Round, to lockstep.Rank, request []byte)
-	job     chan *locksteptest.Job
+	// saving, if not nil, may change what runOnlyWhatFits tells the planner of a saved round.
+	saving func(*lockstep.Saved)
+	job    chan *locksteptest.Job
 
 	longShares bool
 
