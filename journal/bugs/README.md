@@ -31,6 +31,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [advised_lifetime_fails_again](advised_lifetime_fails_again.md): A job that was resumed with the lifetime that it had asked for failed again, and asked for more.
 - [all-null-file-changes-the-type](all-null-file-changes-the-type.md): A column that was all NULL in one file gave the table a type that could not hold the others' values.
 - [alleles-on-changed-input](alleles-on-changed-input.md): A Python program was resumed on other input files, and committed a mix of both.
+- [an-open-pass-outlasts-its-workers](an-open-pass-outlasts-its-workers.md): A sort on short lives failed, because a round was saved with a pass that its one full bucket could not take in a life.
 - [another-range-is-taken-for-the-first](another-range-is-taken-for-the-first.md): A read from an object's start accepted a reply with another range.
 - [array-of-a-library-s-type-arrives-as-bytes](array-of-a-library-s-type-arrives-as-bytes.md): A NumPy array whose type another library defines arrived as bare bytes.
 - [arrays-of-different-lengths](arrays-of-different-lengths.md): A Python reduction stretched an array of one element over the others.
