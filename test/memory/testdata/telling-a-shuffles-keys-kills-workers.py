@@ -1,5 +1,5 @@
 """A right join shuffles 48 million distinct keys on workers of 256 MiB, and one loses the store for five seconds in the last round.
-Its buckets are then told all those keys, which must kill no worker.
+Others then take its buckets with all their keys, or a further round tells those. Neither may kill a worker.
 """
 from case import *
 
@@ -13,7 +13,8 @@ RIGHT = f"SELECT k, v FROM '{TMP}/l/a.parquet' RIGHT JOIN '{TMP}/r/a.parquet' r 
 def join(out, *flags):
     done = lockstep("join", "--left", TMP / "l", "--right", TMP / "r", "--on", "k", "--how", "right", "--plan", "shuffle", "--workers", 4, "--memory", "256MiB",
                     "--link-rate", "600mbit", "--out", f"s3://test/{out}", "--report", TMP / "report.json", *flags, timeout=90)
-    done.kills, done.rounds = done.stderr.count("for using more than 256 MiB"), len(json.loads((TMP / "report.json").read_text())["rounds"])
+    report = json.loads((TMP / "report.json").read_text())
+    done.kills, done.rounds, done.moved = done.stderr.count("for using more than 256 MiB"), len(report["rounds"]), report["notes"]["second_copies"]["buckets"]
     return done
 
 
@@ -27,6 +28,6 @@ if done.returncode or done.kills:
         f"The same command again, with no fault: {again.kills} killed, status {again.returncode}: {again.said[-160:]}")
 if not holds(objects / "out", RIGHT):
     bug("the output is wrong")
-if done.rounds <= clean.rounds:
-    cannot("the fault cost no round")
+if done.rounds <= clean.rounds and not done.moved:
+    cannot("the fault cost no round, and moved no bucket")
 held()
