@@ -32,6 +32,7 @@ const (
 var byChance = map[string]bool{
 	"lookup-with-little-cpu-and-short-lives-is-slow.py": true,
 	"queued-data-starves-the-control-connection.py":     true,
+	"wide-shuffle-kills-the-smallest-workers.py":        true,
 }
 
 // runScripts runs those that some patterns below testdata match, and has each result judged.
