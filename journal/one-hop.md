@@ -95,3 +95,36 @@ With all links cut for 6 s, 144 workers took 21 s where they had taken 31, in on
 **They are no longer the default.** That remedy has not run on 1,000 workers, and `auto` takes a grid only from 500, so we deleted its rule for Lambda. That costs the model about a second.
 The cause may be the test machines, with 16,000 connections each, but a default must not rest on that. One verified run of `bench/machines` with `--topology hybrid` on 1,000 workers would bring the rule back.
 We kept the shortcuts and did not build the next best, answers that corners cache: by calculation that saves 34 MB a worker where they save 100.
+
+## Only while the link is full
+
+With that remedy they [held on 1,000 workers, but rows stood still for 10 s](where-the-time-goes.md#shortcuts-again) while they were punched. The pace was 1,000 dials a second for each worker, and a pair takes about twelve packets.
+Eight workers then ask for several times the packets that one of those machines passed.
+
+| Option | |
+|---|---|
+| A slower pace | At 100 a second, punching lasts as long as the main job |
+| A few handshakes at a time, and stop if they are slow | With few at a time they stay quick, and still take most of a machine's packets. This is by calculation |
+| **Punch only while the link carries three quarters of its rate** | Shortcuts save nothing but the link's bytes. If punching takes packets or cores from the rows, the link is no longer full, and it pauses |
+
+A worker looks every 50 ms at the last 200, and begins only once it has a call for a rank that is no neighbour. So a small job, or one that only scans, punches nothing.
+Shortcuts that exist are always used. The link is idle just when a corner has died, so going back to the grid then would be worst.
+
+| The model on 32 cores, verified, in turns | Grid, s | Hybrid, s | Forwarded to a worker, MB |
+|---|---|---|---|
+| `flat` | 12.9 | 11.6, 11.8 | 100 against 8 to 17 |
+| `burst` | 8.1 | 6.2, 6.4 | 99 against 5 to 21 |
+| `faults` | [About 14.1](absent-corners.md#found-too-late), in another series | 12.1, 12.5 | |
+| `250` | 13.8 | 12.9 | 117 against 20 |
+
+So the rule costs the gain nothing. We tried two hard cases on four shared cores.
+
+| | Grid, s | Hybrid, s | Hybrid before, s |
+|---|---|---|---|
+| The model, with every gateway flushed half way; not verified | 17.6 | 17.7 | |
+| 200 workers in real time, far short of CPU, 12M x 1.8M rows | 25.2, 28.4 | 27.9, 33.4 | 25.7, 53.4 |
+
+In the second, as many bytes went directly as on the grid, so next to nothing was punched. It was still slower in both turns. That may be the machine's other load, or the looks and the longer roster.
+
+**The default stays the grid.** The rule bounds what punching takes. It does not bound what shortcuts cost afterwards: a wave then takes a write for each rank, where the grid merges them. That matters only where packets are
+the limit and the link is nearly full too, which no model of ours has. This version has not run on 1,000 workers in real time. If it is no slower than the grid there, reverting e88f61fb brings back the rule for Lambda.
