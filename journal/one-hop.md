@@ -117,7 +117,7 @@ Shortcuts that exist are always used. The link is idle just when a corner has di
 | `faults` | [About 14.1](absent-corners.md#found-too-late), in another series | 12.1, 12.5 | |
 | `250` | 13.8 | 12.9 | 117 against 20 |
 
-So the rule costs the gain nothing. We tried two hard cases on four shared cores.
+So the rule costs the gain nothing. The 31 fault scenarios of the grid also passed with shortcuts that were punched at once. We tried two hard cases on four shared cores.
 
 | | Grid, s | Hybrid, s | Hybrid before, s |
 |---|---|---|---|
