@@ -52,21 +52,23 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 	// The plan and the recheck are the main job's, and nothing is left to depend on this machine's size.
 	command.Succeed(t, append(s3server.Env(proxy.Endpoint), "GOMAXPROCS=2"),
 		j.args("join", "--workers", "4", "--memory", "1GiB", "--link-rate", "625mbit", "--plan", "lookup", "--codec", "snappy", "--recheck", "never", "--report", path)...)
-	seen := countCalls(proxy.Records())
+	seen, twins := countCalls(proxy.Records()), countTwins(proxy.Records())
 	command.Succeed(t, j.env(), j.args("verify")...)
 
 	var r struct {
 		Ranks []sentRequests
 		Notes struct {
-			Copies struct{ Deals float64 } `json:"second_copies"`
+			Copies struct{ Deals, Asked float64 } `json:"second_copies"`
 		}
 	}
 	data, err := os.ReadFile(path)
 	must(t, err)
 	must(t, json.Unmarshal(data, &r))
 	// Deals vary with the load too. One takes a read, and up to three writes and two requests to publish its file.
+	// So do the second servers that are asked when a worker is half a second late. One reads a footer and its rows.
 	var workers, busiest float64
-	dealt, published := 4*r.Notes.Copies.Deals, 2*r.Notes.Copies.Deals
+	copies := r.Notes.Copies
+	ofWorkers, ofCoordinator := 4*copies.Deals+2*copies.Asked+twins, 2*copies.Deals+twins
 	for _, rank := range r.Ranks {
 		workers, busiest = workers+rank.firstTries(), max(busiest, rank.firstTries())
 	}
@@ -74,9 +76,9 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 		name       string
 		got, today float64
 	}{
-		{"busiestWorkerRequests", busiest, busiestWorkerRequests + dealt},
-		{"meanWorkerRequests", workers / float64(len(r.Ranks)), meanWorkerRequests + dealt/float64(len(r.Ranks))},
-		{"coordinatorRequests", seen - workers, coordinatorRequests + published},
+		{"busiestWorkerRequests", busiest, busiestWorkerRequests + ofWorkers},
+		{"meanWorkerRequests", workers / float64(len(r.Ranks)), meanWorkerRequests + ofWorkers/float64(len(r.Ranks))},
+		{"coordinatorRequests", seen - workers, coordinatorRequests + ofCoordinator},
 		{"outputBytes", parquetBytes(t, j.out), outputBytes},
 	} {
 		t.Logf("%s = %.10g", figure.name, figure.got)
@@ -108,6 +110,16 @@ func countCalls(records []s3proxy.Record) (count float64) {
 			count++
 			polled[r.Key] = polled[r.Key] || isPoll
 			looked[r.Key] = looked[r.Key] || r.Op == "head"
+		}
+	}
+	return count
+}
+
+// countTwins counts the repeats that one more request may follow: to abort a second upload, or to see whose object was created.
+func countTwins(records []s3proxy.Record) (count float64) {
+	for _, r := range records {
+		if r.IsRepeat() && (r.Op == "begin" || r.Op == "put" && r.IfNoneMatch) {
+			count++
 		}
 	}
 	return count
