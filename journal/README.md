@@ -218,6 +218,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [second-independent-check](second-independent-check.md): fault runs, old cases and old outputs after run ids, receipts and shortcuts, and the promises that they did not judge.
 - [third-independent-check](third-independent-check.md): fault runs and a reading after seals and deals found no wrong answer, and three jobs that never end.
 - [fourth-independent-check](fourth-independent-check.md): two tests that failed by chance, the margins of others, and fault runs after sealed spools, with commits to tables.
+- [tests-that-fail-by-chance](tests-that-fail-by-chance.md): under stalls, slow disks and late workers, one race in a standby and one budget with no margin showed.
 - [review-of-changed-tests](review-of-changed-tests.md): which tests became weaker after 08eb69c1 and after 0.1.0, and which fixes were undone to see their tests fail.
 - [code-review](code-review.md): what a reading by someone else found, what was mended, and what was left.
 - [a-first-reading](a-first-reading.md): four questions that an engineer new to the project tried to answer, and what got in the way.
