@@ -115,6 +115,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [match-flags](match-flags.md): an owner records which keys it has heard, and the rest are told in the next round, so a lost flag voids no file.
 - [filling-by-pull](filling-by-pull.md): rows are fetched from whoever can make them, when a request is late, and whom a maker waits for.
 - [second-copies-at-scale](second-copies-at-scale.md): on 1,000 workers needless second copies feed on themselves, so they are rationed.
+- [links-slower-than-told](links-slower-than-told.md): copies of late owners' buckets slowed the makers that everybody waited for, so the own fill comes first.
 - [merged-requests](merged-requests.md): corners merge small requests, and three loops in which load made more load.
 - [the-tail-of-a-thousand](the-tail-of-a-thousand.md): why the last of 1,000 ranks were late, and what small calls cost.
 - [quick-evictions](quick-evictions.md): the rival design, which replaces a suspect at once, and why it lost.
@@ -219,6 +220,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [third-independent-check](third-independent-check.md): fault runs and a reading after seals and deals found no wrong answer, and three jobs that never end.
 - [fourth-independent-check](fourth-independent-check.md): two tests that failed by chance, the margins of others, and fault runs after sealed spools, with commits to tables.
 - [tests-that-fail-by-chance](tests-that-fail-by-chance.md): under stalls, slow disks and late workers, one race in a standby and one budget with no margin showed.
+- [the-manual-against-the-product](the-manual-against-the-product.md): the commands of 0.1.0's documents on today's code, and scripts for the known issues that had none.
 - [review-of-changed-tests](review-of-changed-tests.md): which tests became weaker after 08eb69c1 and after 0.1.0, and which fixes were undone to see their tests fail.
 - [code-review](code-review.md): what a reading by someone else found, what was mended, and what was left.
 - [a-first-reading](a-first-reading.md): four questions that an engineer new to the project tried to answer, and what got in the way.
