@@ -11,12 +11,21 @@ Every run was verified. They are single runs, three or four at a time on four co
 
 | | Told: seconds | MB read | Slower: seconds | MB read |
 |---|--:|--:|--:|--:|
-| Before | 113 | 566 | 200, 145 | 1,201, 864 |
-| A rank goes on where it stopped, and keeps the pieces that it has fetched | 109, 106 | 500, 468 | 122 | 638 |
-| It also keeps a piece that was cut off, and its second copies of buckets | 104 | 426 | 113, 96 | 522, 443 |
+| Before | 113, 116 | 566, 562 | 200, 145, 170, 173 | 1,201, 864, 1,008, 1,012 |
+| A rank goes on where it stopped, and keeps the whole pieces that it has fetched | 109, 106 | 500, 468 | 122 | 638 |
+| That, and a piece that was cut off | 105 | 461 | 144, 116 | 739, 543 |
+| That, and second copies of buckets instead | 110 | 446 | 126, 120 | 614, 557 |
+| **All of them** | 104, 101 | 426, 389 | 113, 96, 101, 207 | 522, 443, 425, 983 |
 | One round | 91 | 440 | 140, 144, 137 | 776, 801, 775 |
 
-The last two changes were not timed apart. **An end no longer costs any bytes of input,** and 2.6 s where it cost 4.4.
+The run of 207 s spent 139 in its first round, before anything could be kept. **An end no longer costs any bytes of input,** and about 2.3 s where it cost 4.7.
+
+With the real minute, on slower links, in single runs:
+
+| Links, Mbit/s | Before: seconds | MB read | Now: seconds | MB read | One round: seconds |
+|---|--:|--:|--:|--:|--:|
+| 30, as told | 287, 281 | 574, 550 | 252 | 439 | 251 |
+| 40, where 100 were told | 232 | 654 | 192 | 466 | |
 
 ## Three things were thrown away
 
