@@ -69,6 +69,14 @@ All 22 queries at scale 10 on 8 workers and 32 quiet cores, against DuckDB's 8 t
 | 33ba8d38 | The cheaper start, in turns with the line above | 1.64, 1.62, 1.61 |
 | f6f34599 | Also one pair of buffers for a worker's links. A `sync.Pool` had made eight, which was 4 MB and 0.9% of a profile | 1.65, 1.60, 1.59 |
 
+## Text
+
+A VCF's sites now take 1.0 and 1.1 times the CPU of `bcftools query` in bgzip, for 1.5 and 1.2, and 1.2 and 1.4 times in a plain file, for 1.5 and 1.8. Those runs were hours apart, and the later on a busier machine.
+The start of one worker, 0.24 s, is more than each gap.
+
+Eight workers with capped links cannot be eight times as fast as one while a job has any fixed cost. On three busy cores they were 5.0 times as fast, where [7.0](text-files.md#against-the-goals) had been measured.
+That is the cores: in turns there, the commit that had given 7.0 took 7.5 and 6.7 s on eight workers, and 8491185e took 6.0, 6.3 and 5.8. We have no figure from a quiet machine.
+
 ## What did not help
 
 | Tried | Result |
@@ -93,4 +101,4 @@ These were weighed and not built:
 
 Apart from Snappy's two kernels, at 7%, no function of ours has 1% of all 22 queries.
 
-The nightly join takes DuckDB's CPU, where the goal is 0.6 of it. With Snappy a quarter of it writes pages, half of that through dictionaries, a fifth or more is fresh memory, and 7% is the kernel's copies of the files.
+The nightly join takes as much CPU as DuckDB, where the goal is 0.6 of it. With Snappy a quarter of it writes pages, half of that through dictionaries, a fifth or more is fresh memory, and 7% is the kernel's copies of the files.
