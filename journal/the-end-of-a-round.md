@@ -59,6 +59,7 @@ A new round forgets who was late. So we did not carry that memory over, as we ha
 ## What is left
 
 From the wind-up until the next round's first answers, one direction of each link is idle: about half a wave's time for the last parts to go up, and one lookup. The answers of waves that were not begun are asked for again.
+[On 1,000 workers](where-the-time-goes.md#the-third-table) a worker then read 427 MB, and an end cost about 15 s. That job had fewer rounds on better machines, so it does not settle the guess about second copies.
 
 ## Short lives have another cause
 
@@ -76,3 +77,7 @@ With these changes it took 254 s, for 261 before. A trace of a life of 16.5 s sh
 
 The last 3.8 s of the life are not used. On a link of 2 MB/s, S3's least part takes 2.6 s to read the rows for and 2.6 s to send, so a life has room for few seals, and a round that is planned a little too long loses all.
 The aim of 1.3 leaves 3.8 s of a life for all that is not steady work, and the handover, the buckets, the first answers and the margin at the end take about that. We changed nothing there.
+
+The clean run of that job now takes 145 s for 165, since it has three rounds. So a fifth and a tenth of it are shorter lives, and both ratios have become worse.
+With lives of 28.3 s it took 209 s with these changes and 213 s without, side by side.
+The job of wide rows is a shuffle, which has no waves to keep either. It took 327 s for 158 clean, and read 4.1 GB for 2.1: each generation loads its buckets again.
