@@ -17,6 +17,7 @@ Each test ran by itself, from binaries that were built once, about 14 at a time 
 | A slow cold start | Twenty times as often |
 
 The first pass made 150,000 runs of 1,655 tests, in 13,000 CPU-seconds. Cheap tests had nearly all of those runs, and most of the costly ones had one or two.
+The second, with the later workers, made 10,000 runs of 790 tests in 5,000 CPU-seconds. It had nearly every test that starts a job, but not `TestRandomTables`, and only a part of Python's.
 
 ## What failed
 
@@ -27,6 +28,7 @@ The first pass made 150,000 runs of 1,655 tests, in 13,000 CPU-seconds. Cheap te
 
 The second passed its one run in the loop. We found it by printing its figures beside its limits: it had no request to spare. **For a test with a threshold, look at the margin. A pass says little.**
 The drawn queries have room: 14 lost a worker and 7 spilled, where 2 of each must, and 1 had an excuse, where 4 may.
+`TestEveryKindOfNAT` lets a hundredth of the bytes between cones be forwarded. Under stalls none were, in over 40 jobs.
 
 ## Chance that was taken out
 
@@ -39,6 +41,6 @@ The product's own draws remain, such as each job's seed for hashing, and so does
 
 - A sleep in `fsync` breaks tests under `synctest`: it reorders a simulation, or waits for a clock that an open socket holds still. Noise must leave fake clocks alone.
 - A binary that is built with an overlay is another build than the one that a test deploys, so `test/lambda` ran without noise.
-- A delay in a third of all steps makes a join of 300 rounds outlast its five minutes.
+- A delay in a third of all steps makes the jobs of 300 rounds outlast their tests' patience.
 - Removing files from Go's cache fails the builds that are under way, also those inside tests.
 - We expected the engine's tests of rounds' labels and of replacements to break with late workers. None did.
