@@ -178,3 +178,8 @@ Each took about four times its limit, and the network changed between them, so t
 [The benchmarks](../docs/benchmarks.md#4000-workers) have the runs. The one with 40 deaths and a killed coordinator had not ended after 125 s. Nobody reached the new coordinator in its first 3 s, so it launched 3,985 more workers.
 Only 476 of the old ones were adopted before they gave up, after 30 s, and the rendezvous, on the same machine, then had 1.3 million messages. Among 2,000 the same faults cost 4.5 s.
 We think that machine's network was swamped: each worker dials the coordinator and both relays five times a second, and never more slowly. Since 367f6ef4, workers space their dials by the number of ranks, and the coordinator waits longer for them. That has not run at this size.
+
+## The third table
+
+**The question, written before the machines were borrowed.** Workers now [keep what they have read](the-end-of-a-round.md) when a round ends, and leave a slow corner sooner. What does the main job take after that, clean and with deaths, and against 0.1.0 on the same machines?
+If the budget allows: do shortcuts that are punched only while rows move gain anything on 1,000 workers?
