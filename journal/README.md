@@ -234,7 +234,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
 - [the-store-as-a-route](the-store-as-a-route.md): frames take the store when forwarders and relays are too weak, beneath the exchange and without a flag.
 - [exchange-through-the-store](exchange-through-the-store.md): the rival, made fair, ties on 16 workers.
-- [query-against-rivals](query-against-rivals.md): the query that is timed against Spark and Daft, its size, and how its answers are checked.
+- [query-against-rivals](query-against-rivals.md): the query that is timed against Spark and Daft, its size, how its answers are checked, and TPC-H on five machines.
 - [distributed-rivals](distributed-rivals.md): how Spark and Daft are tuned and timed; Daft builds on whichever table is named first.
 - [report-page](report-page.md): at most 125 lines, each with its fastest and slowest rank, and no script.
 - [last-measurements](last-measurements.md): The redesign on 17 and 64 machines, with the full job.

@@ -147,9 +147,9 @@ The machines were as before, with 57 to 62 hosts. Each line is one run, timed fr
 
 | Commit | The rendezvous and both relays | Hosts left out | Survivors adopted, of 3,960 | Replaced | The end |
 |---|---|---|---|--:|---|
-| 6447b8fe | Beside the coordinator | None | About 3,500 in 11 s, and 3,840 in all | 286 | Stopped after 110 s, with 98% of the rows done |
-| 6447b8fe | The same | Four, whose cores were over half stolen | All in 10 s | 77 | Stopped after 158 s, with all rows done and 3,815 ranks finished |
-| ad848ac8 | On a machine each | Three, likewise screened | 3,822 in 3 s, and 3,936 in all | 86 | **Committed after 113 s.** Our own time limit then interrupted the publishing |
+| 6447b8fe | Beside the coordinator | None | About 3,500 in 11 s, and 3,836 in all | 286 | Stopped after 110 s, with 98% of the rows done |
+| 6447b8fe | The same | Four, whose cores were over half stolen | All in 11 s | 77 | Stopped after 158 s, with all rows done and over 3,800 ranks finished |
+| ad848ac8 | On a machine each | Three, with a quarter or more stolen | 3,822 in 3 s, and 3,936 in all | 86 | **Committed after 113 s.** Our own time limit then interrupted the publishing |
 
 **Taking turns worked.** The run before these had adopted 476.
 

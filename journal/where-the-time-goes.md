@@ -5,7 +5,7 @@ what the hardware allows, with and without deaths, and against 0.1.0? Is the res
 gives each worker a sixty-fourth of its bytes.
 
 `bench/where REPORT` prints these tables. Workers divide their own time in `internal/spent`, and `bench/machines` samples each machine's `/proc` once a second.
-[Five of the runs](../bench/results/where-the-time-goes.json) are on file.
+[Eight of the runs](../bench/results/where-the-time-goes.json) are on file.
 
 ## The first table
 
@@ -163,23 +163,79 @@ They no longer collapse, but they gained nothing here. These are one verified ru
 
 Each took about four times its limit, and the network changed between them, so the seconds do not settle it. But with shortcuts the workers moved next to nothing from 8 to 18 s, and 43% of the exchange still took two hops.
 
+## The third table
+
+**The question, written before the machines were borrowed.** Workers now [keep what they have read](the-end-of-a-round.md) when a round ends, and leave a slow corner sooner. What does the main job take after that, clean and with deaths, and against 0.1.0 on the same machines?
+If the budget allows: do shortcuts that are punched only while rows move gain anything on 1,000 workers?
+
+These are single runs of bacee96a, in this order. Of 69 machines of 8 cores we left out the four whose hosts took most of their time, from 21 to 52%. The others lost 6% during the runs, and the worst of them a third.
+Workers were told 200 Mbit/s as before, and had under half of that.
+
+| | Seconds | Rounds | Replaced | A worker read, MB | Wrote | The workers' CPU, s | The machines sent, GB | Verified |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| Clean | **148.4** | 2 | 1 | 427 | 371 | 20,100 | 1,115 | Yes |
+| 0.1.0 | 157.0 | 3 | 242 | 565 | 507 | 29,800 | 1,427 | No |
+| Ten silent deaths at 74 s, and a worker with a tenth of its CPU | 160.9 | 3 | 13 | 428 | 375 | 21,200 | 1,126 | No: the budget ended during the check |
+
+All three had 5,400,020,528 rows. **We are at 0.95 of 0.1.0, where the aim was 0.75.** With one run each, that is no proven gain in time. The deaths fell on the end of a round, where they may cost less or more than elsewhere. Shortcuts were not run.
+
+**The limit is 61 s, so the job took 2.4 times that.** That is the 752 GB which must cross the network, at the 12.4 GB/s which the job itself held for 10 s.
+The probe of plain TCP is no guide this time. With 32 streams it had not ended after 20 s, and with 8 it carried 5.8 GB/s just after the job. The workers' CPU needs 40 s of the 504 cores.
+
+| Phase, by the job's clock, s | Half | 90% | Last |
+|---|--:|--:|--:|
+| Has a worker | 0.3 | 0.4 | 0.6 |
+| Has its routes | 3.4 | 4.0 | 7.3 |
+| Has built its buckets | 27.7 | 30.2 | 31.8 |
+| Has the last answers of round 1 | 56.5 | 59.5 | 60.2 |
+| Has written its last output of round 1 | 61.8 | 68.1 | 73.1 |
+| Has stopped in round 2 | 132.9 | 132.9 | 132.9 |
+| 2,425 files are published | | | 138.5 |
+| The job's state is removed | | | 148.4 |
+
+| Single requests, s | Count | Typical | Slowest 1% | Slowest |
+|---|--:|--:|--:|--:|
+| A part of the output | 17,200 | 2.5 | 29 | 45 |
+| A read | 99,799 | 0.81 | 18 | 70 |
+| Any other request to the store | 3,812 | 0.09 | 1.3 | 4.8 |
+| A call to another worker | 23,375,474 | 0.65 | 29 | 36 |
+
+| Up to the 90%, at 68 s | |
+|---|---|
+| A worker, by the first that is under way | Uploading 36%, waiting for peers 52%, downloading 4%, only computing or without orders 2%, no step 6%. It kept 0.14 of a core busy |
+| A machine's cores | Lockstep 30%, the store 10%, the virtual network and the kernel 17%, stolen 8%, waiting for the disk 0%, idle 35% |
+| Its network and its disk | 137 MB/s, and busy 2% of the time |
+
+| Seconds | All machines send, GB/s | What happens |
+|---|--:|---|
+| 0 to 20 | 9.9 | The build, and reading ahead |
+| 20 to 40 | 4.7 | **The build's tail.** Nobody can look up a row, and all have read as far ahead as they may |
+| 40 to 70 | 10.5 | Rows |
+| 70 to 85 | 2.6 | **The end of round 1,** and the start of round 2 |
+| 85 to 130 | 9.6 | Rows |
+| 130 to 148 | 2.6 | The last parts, publishing and tidying |
+
+The machines' samples begin about 4 s before the job's clock. 0.1.0 held 12 GB/s from 10 to 65 s without a gap, but wasted more of it.
+
+**Why the last were last.** Eight of the last ten to build were on two of the three most starved machines, and every rank needs a piece from each of theirs.
+The last ten to write were on nine usual machines, with the usual CPU and bytes. They had an upload under way for 61 to 84 s where the median rank had 56, so they waited for the store.
+
+**What the changes gained, by counts,** against the second table's run, which had worse machines and six rounds. A worker made 118 reads for 312, and read 427 MB for 826. Requests to second servers fell from 2.0 million to 0.5. The first table's run also had two rounds, and read 426 MB.
+
 ## What stands in the way
 
 | | The measurement |
 |---|---|
-| **Rounds of a minute, when a job needs several.** Each ends with a wait for the last parts and drops what was read ahead, and the next begins with nothing under way | Reads were 426, 622 and 826 MB for 316 in jobs of 2, 2 and 6 rounds. From 66 to 90 s of the last job, the network stood still. Saving the seals in the log without stopping anybody would bound a submitter's loss as well, but a round would no longer be the unit that is saved |
-| **A machine that loses packets, but is not dead.** Its 16 workers stay owners and corners, and we do not know that they share a machine | The build took 15, 21 and 47 s in the three jobs |
+| **Half as many bytes again as the job needs** | 1,115 GB for 752, which alone take 90 s of the 148. Second hops are 144 GB, reads beyond the input 111, and writes beyond the output 48 |
+| **Rounds of a minute, when a job needs several.** Each ends with a wait for the last parts, and the next begins with no upload under way | The network ran at a quarter of its rate for 15 s. Saving the seals in the log without stopping anybody would bound a submitter's loss as well, but a round would no longer be the unit that is saved |
+| **A machine that is slow, but not dead.** Its 16 workers stay makers, owners and corners, and we do not know that they share a machine | The build took 15, 21, 47 and 28 s in the four jobs. In the last, the network ran at under half of its rate for 20 s |
+| **The end,** with one server for the store's metadata | Publishing took 5 s, and tidying 10 |
 | **Two hops.** Shortcuts would save an eighth of the bytes | They collapsed at full size. [Since they were changed](one-hop.md) they hold at a tenth of it, with no gain |
 | **These machines.** They pass about 12,000 packets a second each, differ by a factor of two from hour to hour, and are the store too | No run here says what functions and S3 would do. [The model](the-model.md) is nearer to that |
 | **200,000 files** take a read for each footer before they take one for their rows | [88 s, where the store's limit demands 36](many-files.md). We did not run that again |
 
 ## A takeover among 4,000
 
-[The benchmarks](../docs/benchmarks.md#4000-workers) have the runs. The one with 40 deaths and a killed coordinator had not ended after 125 s. Nobody reached the new coordinator in its first 3 s, so it launched 3,985 more workers.
+The run with 40 deaths and a killed coordinator had not ended after 125 s. Nobody reached the new coordinator in its first 3 s, so it launched 3,985 more workers.
 Only 476 of the old ones were adopted before they gave up, after 30 s, and the rendezvous, on the same machine, then had 1.3 million messages. Among 2,000 the same faults cost 4.5 s.
-We think that machine's network was swamped: each worker dials the coordinator and both relays five times a second, and never more slowly. Since 367f6ef4, workers space their dials by the number of ranks, and the coordinator waits longer for them. That has not run at this size.
-
-## The third table
-
-**The question, written before the machines were borrowed.** Workers now [keep what they have read](the-end-of-a-round.md) when a round ends, and leave a slow corner sooner. What does the main job take after that, clean and with deaths, and against 0.1.0 on the same machines?
-If the budget allows: do shortcuts that are punched only while rows move gain anything on 1,000 workers?
+We think that machine's network was swamped: each worker dials the coordinator and both relays five times a second, and never more slowly. Since 367f6ef4, workers space their dials by the number of ranks, and the coordinator waits longer for them. [That ran later](four-thousand-ranks.md#the-takeover-again).
