@@ -165,10 +165,13 @@ func (sc scenario) play(t *testing.T, name string, data *trial.Data) {
 		}
 		job.Close(t.Failed() || *keep)
 	}()
-	if sc.script == nil {
-		s.succeed(s.start())
-	} else {
+	switch {
+	case sc.script != nil:
 		sc.script(s)
+	case sc.s3 && s.hasColdStarts():
+		s.succeedOnceInjected()
+	default:
+		s.succeed(s.start())
 	}
 	requireInjected(t, sc.faults, s.events())
 }

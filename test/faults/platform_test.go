@@ -1,15 +1,20 @@
 package faults
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lockstep/internal/limits"
 	"lockstep/test/command"
 	"lockstep/test/promises"
+	"lockstep/test/s3proxy"
+	"lockstep/test/trial"
 )
 
 var (
@@ -57,6 +62,26 @@ func platformFaults() map[string]scenario {
 	return all
 }
 
+func (sc scenario) hasColdStarts() bool { return slices.Contains(sc.flags, "--cloud") }
+
+// succeedOnceInjected holds the commit back until every fault has been injected. Some wait for a new worker, and a job can end within one slow cold start.
+func (s *harness) succeedOnceInjected() {
+	var due atomic.Bool
+	injected, commit := context.WithCancel(s.ctx)
+	defer commit()
+	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op == "put" && strings.Contains(r.Key, "/log") && strings.Contains(r.Body, `"commit":true`) {
+			due.Store(true)
+			<-injected.Done()
+		}
+		return s3proxy.None
+	})
+	r := s.start()
+	s.check(r.Until(func() bool { return due.Load() && trial.Distinct(s.injections()) >= len(s.faults) }))
+	commit()
+	s.succeed(r)
+}
+
 // goOnWithoutTheFrozen requires that a join waits neither for a worker to wake, nor for its place in the quota.
 func goOnWithoutTheFrozen(s *harness) {
 	s.succeedLocally(s.start())
@@ -67,7 +92,7 @@ func goOnWithoutTheFrozen(s *harness) {
 // requireClosed requires that the job has done without each rank whose worker was frozen, and without no other.
 func (s *harness) requireClosed() {
 	s.Helper()
-	if frozen, closed := frozenAndClosed(s.events(), slices.Contains(s.flags, "--cloud")); !maps.Equal(frozen, closed) {
+	if frozen, closed := frozenAndClosed(s.events(), s.hasColdStarts()); !maps.Equal(frozen, closed) {
 		s.Errorf("frozen to the end: %v; closed: %v", frozen, closed)
 	}
 }
