@@ -20,10 +20,11 @@ Each was a temporary patch, or a program outside the tree. A pass is all scenari
 |---|---|---|
 | Slow cold starts | 12% at 3.6 to 4 s, and the store's stalls 30 times as often | The failure above |
 | One certain slow start | Rank 2's first worker at 4 s, the others within 0.7 s | The count of replacements |
+| Certain slow replacements | Every start after the first ones at 4 s | Two faults that never came, which 12% had not shown in nine passes |
 | A late lab | 100 to 250 ms of sleep before `fault.Runner` fires a trigger | Faults in a job's last milliseconds, a gate that opened early, and faults that were aimed at a round |
 | Stalls | `ptrace` holds a random process of the run, or all, for 0.1 to 1 s. SIGSTOP would not do, since its SIGCONT ends a freeze | The stall that ended too soon, the clean run's reads, the flush, and the early hold |
 | A slow disk and slow starts | Every `fsync` waits in 3 s of 20, a seventh of the workers start up to 0.5 s late, and scripts act 200 ms late | The step that `--max-rows` cuts off |
-| Lost packets | Not made worse. The detector logged how near each worker came to its timeout | Five lost heartbeats |
+| Lost packets | Not made worse. The detector logged how near each worker came to its timeout | Heartbeats that are lost many times in a row |
 
 **The patches that make one delay certain found the most for their time.** Random stalls must hit the right process in the right tenth of a second.
 **Load hides some races.** On idle cores a round on a directory takes 50 to 120 ms, and under load several times that. The late lab found three more weak tests when it was run again with little load.
@@ -42,7 +43,29 @@ Each was a temporary patch, or a program outside the tree. A pass is all scenari
 | `max-rows-*` | Heartbeats stop the job before a step of the last round returns. Or a coordinator that is killed on a checkpoint opens the next round 10 ms later, and the next opens it again | That fault is required if its event came. The second command must open no saved round |
 | `coordinator-and-workers-killed-together` | A death is noticed in the next round | Two faults aim at the nth event, in any round |
 | `coordinator-wakes-after-the-clean-up` | The hold falls 100 ms after the freeze, and the script stops the command before that has started another coordinator | It waits for the takeover |
-| Lossy stragglers | At 20% loss, 2 of 96 runs had a heartbeat 1.6 to 1.75 s late. TCP's next try is at 3.2 s, past the lease, so we reckon 0.4% of runs | The strict tests lose packets to peers and the store. Another scenario has the old fault, and lets only that worker be replaced, and only for silence |
+| `invocations-delivered-twice-in-the-cloud`, `workers-killed-in-every-phase-in-the-cloud` | A fault waits for a new worker, or for a full mesh, and the job ends within that worker's slow start | The store holds the commit until all faults are injected. With every later start slow, 30 of 30 runs of these and their like pass |
+| Lossy stragglers | At 20% loss, 2 of 96 runs had a heartbeat 1.6 to 1.75 s late. A few more losses pass the lease of 3 s. We never saw that, and guess at one to four runs in a thousand | The strict tests lose packets to peers and the store. Another scenario has the old fault, and lets only that worker be replaced, and only for silence |
+
+## A round that never reached a worker
+
+The first CI run after all that failed in `most-links-are-slow-by-shuffle`, which had passed every amplifier. A worker on a 1 Mbit/s link never got round 3, and left after 30 s without a coordinator, which heard it all the while.
+We first blamed downloads that go on into the next round. They do not. `TCP_INFO`, logged at both ends in 24 runs, showed the cause.
+
+- Frames of the last round keep the link's queue full, so a round trip takes 1 s and large packets are often dropped.
+- The coordinator has four or more packets on their way, so [linear timeouts](bugs/lossy-worker-taken-for-frozen.md) do not apply. It waits 2, 4, 8 and then 16 s.
+- The small acknowledgements of the worker's heartbeats still pass. So it takes the coordinator for busy, and does not dial again.
+
+`socket.ResendSteadily` now caps the wait at 2 s. The test is unchanged.
+
+| Longest wait of a job's workers for a round's start | Runs | Over 7 s | The worst four |
+|---|--:|--:|---|
+| Before | 24 | 7 | 18.3, 12.0, 11.2 and 10.0 s |
+| With the cap | 48 | 4 | 12.6, 9.9, 9.8 and 8.6 s |
+
+Reaching 30 s took four losses in a row, and now takes fifteen. **The cap needs Linux 6.15 at the coordinator.** On an older kernel such a worker is still replaced now and then, which costs time only.
+Dialling again after 10 s of silence would help on any kernel. It was not built, since thousands of workers would then shake hands with a coordinator that is only busy.
+
+**Measure the margin as a number, over many runs.** The tail of those waits was in the records of runs that passed.
 
 ## What stays strict, and its margin
 

@@ -15,7 +15,7 @@ var (
 	shortOfCPU = on("shuffled", 2, `"do": "throttle", "cores": 0.01, "ranks": [2]`)
 	slowLink   = on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [2]`)
 	lossyLink  = on("shuffled", 2, `"do": "lose", "loss": 0.2, "ranks": [2], "from": ["peers", "store"]`)
-	// In a few runs of a thousand this loses a heartbeat five times in a row, which no coordinator can tell from a freeze.
+	// Now and then this loses a heartbeat so often in a row that it is 3 s late, which no coordinator can tell from a freeze.
 	lossyToAll = on("shuffled", 2, `"do": "lose", "loss": 0.2, "ranks": [2]`)
 )
 

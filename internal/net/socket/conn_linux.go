@@ -35,12 +35,17 @@ func Silence(c *net.TCPConn) (data, unanswered time.Duration, err error) {
 	return data, unanswered, nil
 }
 
+// longestResend bounds the wait before a lost packet is sent again, from Linux 6.15. With four or more on their way the kernel backs off
+// in any case, and behind a full queue four losses would make half a minute. It also makes the kernel give a connection up after 27 s.
+const longestResend = 2 * time.Second
+
 // ResendSteadily has the kernel resend a lost heartbeat several times before it begins to back off. Otherwise
 // a few losses in a row make a silence of three seconds, and a worker on a lossy link is taken for frozen.
 func ResendSteadily(c *net.TCPConn) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMaxMS, int(longestResend.Milliseconds()))
 			// Only a connection that has left slow start counts as thin, and under BBR one that sends so little never does.
 			if unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
 				_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // It needs no privilege.

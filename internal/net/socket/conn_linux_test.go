@@ -32,5 +32,9 @@ func TestAProcessWithoutPrivilegesResendsSteadilyToo(t *testing.T) {
 		if name, err := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "cubic" && name != "reno" {
 			t.Errorf("its congestion control is %q: %v", name, err)
 		}
+		// An older kernel has no such option.
+		if ms, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMaxMS); err == nil && int64(ms) != longestResend.Milliseconds() {
+			t.Errorf("it may wait %d ms to send a packet again", ms)
+		}
 	})
 }
