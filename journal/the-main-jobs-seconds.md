@@ -109,3 +109,17 @@ Six traces at 8aa6ff3f, on 32 quiet cores. The slice has no cold start to hide t
 **Nor is a plan that needs few footers.** It would save about 0.9 s there, and half of the time of [200,000 files](many-files.md). In the model the plan is ready 0.9 s before the last worker comes, so the main job would gain nothing.
 Every footer feeds the table's schema and the refusals of copies, of uncommitted files and of columns whose meanings differ. The way to keep those is to plan from a sketch, with positions by bytes as for text,
 read the footers during the first round, and save that only if they agree. That leaves the reads as many, so 200,000 files would gain only if the workers reported theirs.
+
+## At 10c0e10e
+
+[The benchmarks](../docs/benchmarks.md#the-model) have the runs. Of 0.1.0's time, the model takes 0.88 flat and 0.77 with the burst, where the goals are 0.78 and 0.65. With shortcuts it takes 0.80 and 0.64.
+
+**The second hop stands in the way.** On the grid a worker sends 625 MB, and its uplink is full for 7.5 s without a break. With shortcuts it sends 530. They are [not the default](one-hop.md#only-while-the-link-is-full), for want of a run on 1,000 workers.
+
+We traced the rest again, and changed none of it.
+
+| | Seconds | Why it stays |
+|---|---|---|
+| From the last seal to the end: the log, publishing and tidying | 0.2, 0.4 and 0.15 | Only 0.14 s can go, and from the code that keeps a paused job from harming a later one |
+| The last rank on the flat link, after nine in ten | 0.15 to 0.9, in four runs | In the one that we looked into, a part had been sent twice, which takes that rank's uplink 0.4 s. A copy must gain 0.5 |
+| Deals in a clean run | | With small waves they are not needless: 14 of 19, 32 of 42, 40 of 58 and 18 of 34 were sealed. With the burst and shortcuts, 5 of 15 were |
