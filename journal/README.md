@@ -219,6 +219,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [second-independent-check](second-independent-check.md): fault runs, old cases and old outputs after run ids, receipts and shortcuts, and the promises that they did not judge.
 - [third-independent-check](third-independent-check.md): fault runs and a reading after seals and deals found no wrong answer, and three jobs that never end.
 - [fourth-independent-check](fourth-independent-check.md): two tests that failed by chance, the margins of others, and fault runs after sealed spools, with commits to tables.
+- [rare-failures-of-fault-tests](rare-failures-of-fault-tests.md): making each delay certain found the orders of events that repeats had not, and a wrong count of replacements.
 - [tests-that-fail-by-chance](tests-that-fail-by-chance.md): under stalls, slow disks and late workers, one race in a standby and one budget with no margin showed.
 - [the-manual-against-the-product](the-manual-against-the-product.md): the commands of 0.1.0's documents on today's code, and scripts for the known issues that had none.
 - [review-of-changed-tests](review-of-changed-tests.md): which tests became weaker after 08eb69c1 and after 0.1.0, and which fixes were undone to see their tests fail.
@@ -233,7 +234,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
 - [the-store-as-a-route](the-store-as-a-route.md): frames take the store when forwarders and relays are too weak, beneath the exchange and without a flag.
 - [exchange-through-the-store](exchange-through-the-store.md): the rival, made fair, ties on 16 workers.
-- [query-against-rivals](query-against-rivals.md): the query that is timed against Spark and Daft, its size, and how its answers are checked.
+- [query-against-rivals](query-against-rivals.md): the query that is timed against Spark and Daft, its size, how its answers are checked, and TPC-H on five machines.
 - [distributed-rivals](distributed-rivals.md): how Spark and Daft are tuned and timed; Daft builds on whichever table is named first.
 - [report-page](report-page.md): at most 125 lines, each with its fastest and slowest rank, and no script.
 - [last-measurements](last-measurements.md): The redesign on 17 and 64 machines, with the full job.

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,8 +19,9 @@ func coordinatorFaults() map[string]scenario {
 		"coordinator-wakes-after-the-clean-up":       wakeAfterCleanUp(false, on("accepted", 3, freezeSelf)),
 		"coordinator-wakes-after-the-clean-up-on-s3": wakeAfterCleanUp(true, on("accepted", 3, freezeSelf)),
 		"coordinator-and-workers-killed-together": {faults: []string{
-			on("shuffled", 3, `"do": "kill", "count": 2`), on("evicted", 3, killSelf),
-			on("shuffled", 5, killSelf), on("finished", 5, killSelf), on("admitted", 5, killSelf),
+			on("shuffled", 3, `"do": "kill", "count": 2`), on("evicted", 0, killSelf),
+			on("shuffled", 5, killSelf), on("finished", 5, killSelf),
+			fmt.Sprintf(`{"on": {"event": "admitted", "nth": %d}, %s}`, workers+3, killSelf), // The first successor of those two, in whichever round.
 			on("shuffled", 6, `"do": "freeze", "self": true, "for": "5s"`), on("shuffled", 6, `"do": "kill", "role": "coordinator"`),
 		}},
 		"a-replaced-worker-finds-the-next-coordinator-first": {script: replacedWorkerComesFirst, faults: []string{
@@ -58,7 +60,7 @@ func coordinatorFaults() map[string]scenario {
 // replacedWorkerComesFirst has a worker finish a round while cut off from the coordinator, and be replaced.
 // The next coordinator then hears from it before anyone who knows of that.
 func replacedWorkerComesFirst(s *harness) {
-	r, held := s.startHeld(hold{event: "opened", round: lastRound, spare: 1})
+	r, _ := s.startHeld(hold{event: "opened", round: lastRound, spare: 1})
 	s.await(r, "fencing", 0)
 	replaced := s.injections()[0].Pid
 	others := slices.DeleteFunc(r.Processes("worker"), func(p *os.Process) bool { return p.Pid == replaced })
@@ -67,7 +69,7 @@ func replacedWorkerComesFirst(s *harness) {
 	s.await(r, "took_over", 0)
 	time.Sleep(2500 * time.Millisecond)
 	others.Signal(syscall.SIGCONT)
-	held()()
+	s.release(r)
 	s.succeed(r)
 }
 

@@ -52,7 +52,7 @@ type scenario struct {
 	// slow ones mostly wait, so they take fewer cores.
 	slow bool
 	// needsCores says that a lack of CPU would be one more fault, and one that the scenario does not allow for:
-	// its workers live for seconds, or no healthy rank may be late. Such ones run before all others.
+	// its workers live for seconds, no healthy rank may be late, or it computes for long. Such ones run before all others.
 	needsCores bool
 	// ownData is set if it changes its input.
 	ownData bool
@@ -165,10 +165,13 @@ func (sc scenario) play(t *testing.T, name string, data *trial.Data) {
 		}
 		job.Close(t.Failed() || *keep)
 	}()
-	if sc.script == nil {
-		s.succeed(s.start())
-	} else {
+	switch {
+	case sc.script != nil:
 		sc.script(s)
+	case sc.s3 && s.hasColdStarts():
+		s.succeedOnceInjected()
+	default:
+		s.succeed(s.start())
 	}
 	requireInjected(t, sc.faults, s.events())
 }
