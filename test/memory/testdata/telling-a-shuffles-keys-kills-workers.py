@@ -14,7 +14,8 @@ def join(out, *flags):
     done = lockstep("join", "--left", TMP / "l", "--right", TMP / "r", "--on", "k", "--how", "right", "--plan", "shuffle", "--workers", 4, "--memory", "256MiB",
                     "--link-rate", "600mbit", "--out", f"s3://test/{out}", "--report", TMP / "report.json", *flags, timeout=90)
     report = json.loads((TMP / "report.json").read_text())
-    done.kills, done.rounds, done.moved = done.stderr.count("for using more than 256 MiB"), len(report["rounds"]), report["notes"]["second_copies"]["buckets"]
+    done.kills, done.rounds = done.stderr.count("for using more than 256 MiB"), len(report["rounds"])
+    done.moved = any(w["rank"] == 1 and w["buckets"] for w in report["notes"]["second_copies"].get("work", []))
     return done
 
 
@@ -29,5 +30,5 @@ if done.returncode or done.kills:
 if not holds(objects / "out", RIGHT):
     bug("the output is wrong")
 if done.rounds <= clean.rounds and not done.moved:
-    cannot("the fault cost no round, and moved no bucket")
+    cannot("the fault cost no round, and moved none of its victim's buckets")
 held()
