@@ -219,6 +219,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [second-independent-check](second-independent-check.md): fault runs, old cases and old outputs after run ids, receipts and shortcuts, and the promises that they did not judge.
 - [third-independent-check](third-independent-check.md): fault runs and a reading after seals and deals found no wrong answer, and three jobs that never end.
 - [fourth-independent-check](fourth-independent-check.md): two tests that failed by chance, the margins of others, and fault runs after sealed spools, with commits to tables.
+- [fifth-independent-check](fifth-independent-check.md): the long targets after the rewrite, two regressions and two mutants that they found, rounds that end by the clock, and the promises that no run had judged.
 - [rare-failures-of-fault-tests](rare-failures-of-fault-tests.md): making each delay certain found the orders of events that repeats had not, and a wrong count of replacements.
 - [tests-that-fail-by-chance](tests-that-fail-by-chance.md): under stalls, slow disks and late workers, one race in a standby and one budget with no margin showed.
 - [the-manual-against-the-product](the-manual-against-the-product.md): the commands of 0.1.0's documents on today's code, and scripts for the known issues that had none.

@@ -33,3 +33,5 @@ and can be resumed with more. What is left is spread over twenty places of under
 **Tries that failed.** A limit by the heap, not by the memory, was measured and left out, since the number of columns does not tell the jobs apart. At 64 MiB, a table of 3,120 columns and 5 rows is exact, and so is a lookup of more columns than kill a shuffle.
 
 **Closed.** The limit now leaves the smallest workers what they need for themselves, which refuses some tables of a few rows that were exact. `TestNoWorkerIsKilledForItsMemory` has a shape on either side of it. See [the review of spilling](../spilling-reviewed.md).
+
+**Since then** a worker has grown by 2 to 4 MiB, and a shuffle of 3,000 columns of strings, which the limit allows at 64 MiB, loses workers again. [The fifth check](../fifth-independent-check.md#what-make-memory-found) has the measurements.
