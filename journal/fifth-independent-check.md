@@ -66,7 +66,7 @@ We remarked that a rank that had been late would get its own remaining rows agai
 | A spill; recut chunks; a rollback; a dead worker's spool | 1 each |
 
 The recorder had never drawn a round that the clock ends, nor that topology. It does not note whether a shortcut was used. Five more jobs with such rounds were exact on earlier commits, under deaths and takeovers around the minute.
-Their links had 3 Mbit/s, and most of those rounds took 63 to 75 s. One took 136 s: its output was partitioned, and no round is ended before some rows count.
+Their links had 3 Mbit/s, and 14 of those rounds took 63 to 75 s. Five took 88 to 136 s. We did not trace why: a round is not ended before some rows count, and its workers then finish their morsels.
 
 | Also, at 111bb4b2 | Result |
 |---|---|
