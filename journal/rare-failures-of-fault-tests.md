@@ -72,11 +72,15 @@ Dialling again after 10 s of silence would help on any kernel. It was not built,
 | Assertion | It takes |
 |---|---|
 | No healthy worker is replaced | A silence of 1.5 s. Stalls of up to 1 s never broke it |
+| The same on slow, lossy or flushed links, in 102 runs of 17 scenarios | No worker came further than 0.47 of the way to its timeout, and the runs of a scenario were within 0.1 of each other |
 | A fault falls in the round that it aims at, as in `copies-for-a-*-maker-*` and `deaths-during-recovery` | A lab that is 100 to 250 ms late. At about CI's load, 93 faults came a median of 1 ms after their events, nine in ten within 8, and the last after 25 |
 | The victim has work in that round | A silence of over 0.5 s as the round is planned, so that it is left out |
 | No early download after the plan | The last came 0.26 to 0.35 s before |
 | No worker of 64 MiB is killed for memory | The peaks of about 100 workers were 44 to 55 MiB |
 | `spilled-full` and `spilled-inner` end in 180 s | A machine three times as slow. By themselves they take 53 and 35 s, and with two passes on nine cores they ran out of time twice. They now get cores |
+
+On the final code, 216 runs of the scenarios that move rows and buckets passed, and so did 90 of those with long outages or short lives.
+The failures that we found were about one in a hundred runs. A few hundred clean runs do not rule out more of one in a thousand.
 
 ## Wrong guesses
 
