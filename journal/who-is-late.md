@@ -48,7 +48,7 @@ With five such jobs on four cores, waves took about as long as a life, and four 
 
 ## One fault at a time
 
-[The table of `bench/run faults`](../docs/benchmarks.md#what-a-fault-costs) has 29 medians of 30 below one run of 0.1.0. **Four links that become slow late are the exception:** 7.1 s against 6.1. In another run 0.1.0 took 8.7 there.
+At ae80454a, [the table of `bench/run faults`](../docs/benchmarks.md#what-a-fault-costs) had 29 medians of 30 below one run of 0.1.0. **Four links that become slow late are the exception:** 7.1 s against 6.1. In another run 0.1.0 took 8.7 there.
 Before the estimates above, three runs of that cell took 4.2, 5.2 and 6.5 s more than a clean one, which was then 1.2 s longer. So the job's time is about the same, and we have not traced it.
 
 Against the older table of 021c6009, which had four jobs at a time, early slow links and early deaths are about a second dearer. Before the first seal the dealer has no pace, so it deals only rows that nobody has, and askers find a slow owner by their own patience.
