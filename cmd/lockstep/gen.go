@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -59,7 +60,10 @@ as a new one, since it checks the files that are there. The workloads are:
 			} else {
 				_, err = job.runInScratch(cmd.Context(), workload.Program, spec, spec.Out)
 			}
-			if statusOf(err) == report.Refused || err != nil && (job.Workers == 0 || openedNoRound(job.reported)) {
+			if errors.As(err, &workload.Taken{}) {
+				err = refusal{err}
+			}
+			if statusOf(err) == report.Refused || err != nil && openedNoRound(job.reported) {
 				spec.GiveBack(context.WithoutCancel(cmd.Context()))
 			}
 			if err != nil {

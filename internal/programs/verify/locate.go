@@ -147,6 +147,9 @@ func matchesSteps(pattern, steps []string) bool {
 type loggedTable struct{ root, format string }
 
 func (t loggedTable) Error() string {
+	if t.format == unfinishedGen {
+		return fmt.Sprintf("%s is a table of %s: wait for that command, or repeat it", t.root, t.format)
+	}
 	return fmt.Sprintf("%s is a table of %s, so its directory may hold dead files: list the live ones in a file, and pass @FILE", t.root, t.format)
 }
 
@@ -163,10 +166,13 @@ var logFormats = []logFormat{
 	{"Apache Paimon", "snapshot", lazy.Compile(`^snapshot-\d+$`)},
 	{"Spark's streaming sink", "_spark_metadata", lazy.Compile(`.`)},
 	{unfinished, "_temporary", lazy.Compile(`.`)},
+	{unfinishedGen, "_generating", lazy.Compile(`.`)},
 }
 
 // unfinished counts even beside a _SUCCESS, which an append leaves in place.
 const unfinished = "a Spark or Hadoop job that has not finished"
+
+const unfinishedGen = "a gen that has not finished"
 
 func tablesWithLogs(sources []inputFile) []loggedTable {
 	var tables []loggedTable

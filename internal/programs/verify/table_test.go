@@ -284,6 +284,13 @@ func TestATableWithALogIsRefusedUnlessItsLiveFilesAreListed(t *testing.T) {
 	}
 }
 
+func TestATableThatGenHasNotFinishedIsRefused(t *testing.T) {
+	job := newJob(t)
+	put(t, job.Left+"/_generating/unfinished", []byte("{}"))
+	write(t, job.Left+"/part-00000.parquet", []keyRow{{1}})
+	wantRefusal(t, job, "gen that has not finished")
+}
+
 func TestAFailureToLookForALogIsNotItsAbsence(t *testing.T) {
 	job := newJob(t)
 	write(t, job.Left+"/lane=1/a.parquet", []keyRow{{1}})

@@ -25,6 +25,9 @@ func (d *discardingOnce) Stage(ctx context.Context, key string) (store.Upload, e
 func TestAFileWhoseUploadIsDiscardedIsMadeAgain(t *testing.T) {
 	s := Spec{Out: t.TempDir(), Variants: 20, Samples: 3}
 	out, err := store.Open(t.Context(), s.Out)
+	if err == nil {
+		err = s.begin(t.Context(), out)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

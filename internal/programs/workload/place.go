@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -55,29 +56,54 @@ func (s Spec) holdings(ctx context.Context, out store.Store) (marks, files []str
 	return marks, files, nil
 }
 
-// checkPlace fails unless the tables' place is empty, or this very gen has written some of its files there.
-// Until a gen has a file, it may still give the place back, so no other may join it.
-func (s Spec) checkPlace(ctx context.Context, out store.Store) error {
+// checkPlace fails unless the tables' place is empty, or has only this very gen's marks and files. It reports which.
+func (s Spec) checkPlace(ctx context.Context, out store.Store) (isEmpty bool, _ error) {
 	marks, files, err := s.holdings(ctx, out)
 	switch {
 	case err != nil || len(marks)+len(files) == 0:
-		return err
+		return err == nil, err
 	case len(marks) == 0:
-		return fmt.Errorf("%s holds files already: remove it, or choose another place", out.URL(tableOf(files[0])))
+		return false, holdsFiles(out, files[0])
 	}
-	text, err := out.Get(ctx, marks[0])
-	if err != nil {
-		return err
+	if isOwn, err := s.ownsMarks(ctx, out, marks); err != nil || isOwn && s.foreign(files) == "" {
+		return false, err
 	}
+	return false, isAnothers(out, marks[0])
+}
+
+// Taken is the error for a place that another gen has, or that holds other files.
+type Taken struct{ error }
+
+func holdsFiles(out store.Store, key string) error {
+	return Taken{fmt.Errorf("%s holds files already: remove it, or choose another place", out.URL(tableOf(key)))}
+}
+
+func isAnothers(out store.Store, key string) error {
+	return Taken{fmt.Errorf("%s is a table of a gen that has not finished, and this command cannot go on with it: "+
+		"wait for that gen or run its command again, remove its tables, or choose another place", out.URL(tableOf(key)))}
+}
+
+// ownsMarks reports whether none of some marks is another gen's.
+func (s Spec) ownsMarks(ctx context.Context, out store.Store, marks []string) (bool, error) {
+	for _, mark := range marks {
+		text, err := out.Get(ctx, mark)
+		if !errors.Is(err, store.ErrNotFound) && (err != nil || !bytes.Equal(text, s.markText())) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// foreign returns one of the keys that this gen does not write, or "".
+func (s Spec) foreign(keys []string) string {
 	own := map[string]bool{}
 	for _, f := range s.files() {
 		own[f.key] = true
 	}
-	if len(files) == 0 || !bytes.Equal(text, s.markText()) || slices.ContainsFunc(files, func(key string) bool { return !own[key] }) {
-		return fmt.Errorf("%s is a table of a gen that has not finished, and this command cannot go on with it: wait for that gen, remove its tables, or choose another place",
-			out.URL(tableOf(marks[0])))
+	if i := slices.IndexFunc(keys, func(key string) bool { return !own[key] }); i >= 0 {
+		return keys[i]
 	}
-	return nil
+	return ""
 }
 
 func tableOf(key string) string {
@@ -85,19 +111,42 @@ func tableOf(key string) string {
 	return name
 }
 
-// begin marks the tables as unfinished.
-func (s Spec) begin(ctx context.Context, out store.Store) (err error) {
-	for _, t := range s.tables() {
-		err = errors.Join(err, out.Put(ctx, t.mark(), s.markText()))
+// begin marks the tables as unfinished. Marks are written once, so of different gens only one gets the place.
+// Equal ones may share it, since they write the same rows.
+func (s Spec) begin(ctx context.Context, out store.Store) error {
+	wasEmpty, err := s.checkPlace(ctx, out)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, t := range s.tables() {
+		if err := out.Create(ctx, t.mark(), s.markText()); errors.Is(err, store.ErrExists) {
+			return isAnothers(out, t.mark())
+		} else if err != nil {
+			return err
+		}
+	}
+	_, files, err := s.holdings(ctx, out)
+	if err != nil || !wasEmpty || len(files) == 0 {
+		return err
+	}
+	// Either an equal gen is quick, or another has come and gone before the marks.
+	if s.foreign(files) == "" {
+		there := slices.DeleteFunc(s.files(), func(f file) bool { return !slices.Contains(files, f.key) })
+		if err := s.write(ctx, out, there, func(int64) {}); !errors.Is(err, errAnotherFile) {
+			return err
+		}
+	}
+	return cmp.Or(s.unmark(ctx, out), holdsFiles(out, files[0]))
 }
 
-// finish removes the marks if every file is there.
+// finish removes the marks if every file is there, and no other.
 func (s Spec) finish(ctx context.Context, out store.Store) error {
 	_, files, err := s.holdings(ctx, out)
 	if err != nil {
 		return err
+	}
+	if key := s.foreign(files); key != "" {
+		return fmt.Errorf("%s is no file of this gen, and would be read with them: remove it, and run the command again", out.URL(key))
 	}
 	present := map[string]bool{}
 	for _, key := range files {
@@ -122,9 +171,16 @@ func (s Spec) GiveBack(ctx context.Context) {
 	}
 }
 
-func (s Spec) unmark(ctx context.Context, out store.Store) (err error) {
-	for _, t := range s.tables() {
-		err = errors.Join(err, out.Delete(ctx, t.markPrefix()))
+// unmark leaves another gen's marks.
+func (s Spec) unmark(ctx context.Context, out store.Store) error {
+	for _, t := range slices.Backward(s.tables()) { // The first decides whose the place is.
+		isOwn, err := s.ownsMarks(ctx, out, []string{t.mark()})
+		if isOwn {
+			err = out.Delete(ctx, t.markPrefix())
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

@@ -50,8 +50,13 @@ func TestARefusedGenLeavesNoMarkAndNeitherDoesAFinishedOne(t *testing.T) {
 	if run(t, refusing, spec) == nil {
 		t.Fatal("it was not refused")
 	}
-	if spec.Check(t.Context()) == nil {
+	other := spec
+	other.Seed++
+	if other.GiveBack(t.Context()); other.Check(t.Context()) == nil {
 		t.Error("another gen may begin beside one that has no file yet")
+	}
+	if err := spec.Check(t.Context()); err != nil {
+		t.Errorf("the same gen cannot go on: %v", err)
 	}
 	spec.GiveBack(t.Context())
 	if left, _ := filepath.Glob(spec.Out + "/*/_*"); left != nil {

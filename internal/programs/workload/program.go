@@ -42,7 +42,9 @@ func plan(ctx context.Context, saved *lockstep.Saved) (*lockstep.Plan, error) {
 		return nil, err
 	}
 	if saved.Round == 0 {
-		if err := s.begin(ctx, out); err != nil {
+		if err := s.begin(ctx, out); errors.As(err, &Taken{}) {
+			return nil, lockstep.Refuse(err)
+		} else if err != nil {
 			return nil, err
 		}
 	}

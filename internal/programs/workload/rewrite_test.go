@@ -15,6 +15,9 @@ func (occupied) Publish(context.Context, store.Staged) error { return store.ErrE
 func TestAReplacementAcceptsTheFilesThatItsPredecessorWrote(t *testing.T) {
 	spec := Spec{Out: t.TempDir(), Variants: 10, Samples: 10}
 	out, err := store.Open(t.Context(), spec.Out)
+	if err == nil {
+		err = spec.begin(t.Context(), out)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@
 package workload
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -100,7 +101,8 @@ func (s Spec) Check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.checkPlace(ctx, out)
+	_, err = s.checkPlace(ctx, out)
+	return err
 }
 
 // Generate writes both tables from this process, on all of its cores.
@@ -112,10 +114,11 @@ func Generate(ctx context.Context, s Spec) error {
 	if err := s.begin(ctx, out); err != nil {
 		return err
 	}
-	if err = s.write(ctx, out, s.files(), func(int64) {}); err == nil {
-		err = s.finish(ctx, out)
+	err = s.write(ctx, out, s.files(), func(int64) {})
+	if err := errors.Join(err, s.discardStaged(context.WithoutCancel(ctx), out)); err != nil {
+		return err
 	}
-	return errors.Join(err, s.discardStaged(context.WithoutCancel(ctx), out))
+	return s.finish(ctx, out)
 }
 
 // discardStaged destroys the tables' unfinished uploads, and those of no job
@@ -176,6 +179,8 @@ func (s Spec) write(ctx context.Context, out store.Store, files []file, advance 
 	return group.Wait()
 }
 
+var errAnotherFile = errors.New("another file has that name: remove the tables, and begin again")
+
 func (s Spec) writeFile(ctx context.Context, out store.Store, f file) error {
 	const batchRows = 4096
 	upload, err := out.Stage(ctx, f.key)
@@ -204,7 +209,13 @@ func (s Spec) writeFile(ctx context.Context, out store.Store, f file) error {
 	if err != nil {
 		return err
 	}
-	err = out.Publish(ctx, staged)
+	// A worker may outlive its command. Any later gen discards what is staged before it looks for others' files.
+	text, err := out.Get(ctx, f.mark())
+	if err == nil && !bytes.Equal(text, s.markText()) {
+		return errors.Join(isAnothers(out, f.key), out.Discard(ctx, []store.Staged{staged}))
+	} else if err == nil {
+		err = out.Publish(ctx, staged)
+	}
 	if !errors.Is(err, store.ErrExists) && !errors.Is(err, store.ErrNotFound) {
 		return err
 	}
@@ -213,7 +224,10 @@ func (s Spec) writeFile(ctx context.Context, out store.Store, f file) error {
 	case store.Sound:
 		return out.Discard(ctx, []store.Staged{staged})
 	case store.Damaged:
-		return errors.New("another file has that name: remove the tables, and begin again")
+		return errAnotherFile
+	}
+	if there, _ := out.List(ctx, f.key); len(there) > 0 && there[0].Size != staged.Size { // Otherwise err says enough.
+		return errAnotherFile
 	}
 	return err
 }
