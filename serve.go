@@ -231,6 +231,9 @@ func (s submission) standIn(ctx context.Context) (Program, error) {
 		return p, Refuse(fmt.Errorf("%s does not pass its standard input on to the program, which needs that for its arguments and its Check: "+
 			`start the program with exec, with docker run -i, or in the background with: exec 3<&0; program "$@" <&3 &`, s.Executable))
 	}
+	if errors.Is(err, build.ErrOlder) {
+		return p, Refuse(fmt.Errorf("cannot run %s: %w. Build it again with this one, or run it with its own", s.Executable, build.ErrOlder))
+	}
 	theirs := described.Program
 	if errors.Is(err, build.ErrNoReply) || err == nil && theirs == nil {
 		return p, nil // Starting the job will show what is wrong.

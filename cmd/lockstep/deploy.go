@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -38,14 +40,22 @@ function's runtime to Python. The source itself travels with each job.`,
   lockstep deploy program.py --lambda lockstep-worker --zip s3://code/program-1.zip`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			// The settings of every command may name a function. A line that asks for the template must not replace its code.
+			if len(paths) == 0 && template != "" && isFromVariable(cmd, "lambda") {
+				target.Function = ""
+			}
 			hasCode := target.Function != "" || target.Zip != ""
 			if !hasCode && (template == "" || len(paths) > 0) {
 				return refusal{errors.New("--lambda and --zip name nothing: give a function, a URL or both")}
 			}
-			if template != "" {
-				if err := os.WriteFile(template, lambda.Template, 0o666); err != nil || !hasCode {
-					return err
+			writeTemplate := func() error {
+				if template == "" {
+					return nil
 				}
+				return os.WriteFile(template, lambda.Template, 0o666)
+			}
+			if !hasCode {
+				return writeTemplate()
 			}
 			var err error
 			if len(paths) == 0 {
@@ -65,10 +75,12 @@ function's runtime to Python. The source itself travels with each job.`,
 				return refusal{err}
 			}
 			size, err := target.Deploy(cmd.Context(), &code)
-			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "Deployed %s as a zip of %.1f MB.\n", paths[0], float64(size)/1e6)
+			if err != nil {
+				return err
 			}
-			return err
+			to := strings.Join(slices.DeleteFunc([]string{target.Function, target.Zip}, func(s string) bool { return s == "" }), " and ")
+			fmt.Fprintf(cmd.OutOrStdout(), "Deployed %s as a zip of %.1f MB, to %s.\n", paths[0], float64(size)/1e6, to)
+			return writeTemplate() // A refused command changes nothing.
 		},
 	}
 	flags := cmd.Flags()

@@ -38,8 +38,16 @@ func fillFromEnvironment(cmd *cobra.Command) error {
 		if err := flags.Set(f.Name, value); err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", name, err))
 		}
+		_ = flags.SetAnnotation(f.Name, fromVariable, []string{name}) // The flag exists.
 	})
 	return errors.Join(errs...)
+}
+
+// fromVariable annotates a flag that was not on the command line.
+const fromVariable = "variable"
+
+func isFromVariable(cmd *cobra.Command, flag string) bool {
+	return cmd.Flags().Lookup(flag).Annotations[fromVariable] != nil
 }
 
 // loadEnvironment sets the variables in a file of NAME=value lines, but not

@@ -22,7 +22,6 @@ import (
 	"lockstep/internal/report"
 	"lockstep/internal/report/display"
 	"lockstep/lab"
-	"lockstep/store"
 )
 
 // reporting returns a command's action, after which --report agrees with the exit status. That goes
@@ -32,9 +31,7 @@ func (j *jobFlags) reporting(action func(*cobra.Command, []string) error) func(*
 		// Otherwise the first line for a reader that has gone, as `head` does, ends the process and its job.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 		out, _ := cmd.Flags().GetString("out") // Some commands have none.
-		check := func(flag, file string) error {
-			return cmp.Or(checkOutside(cmd, flag, file, out), checkNoInput(cmd.Flags(), flag, file), checkNoProgramsInput(cmd, cmd.Flags(), flag, file))
-		}
+		check := func(flag, file string) error { return checkOwnFile(cmd, cmd.Flags(), flag, file, out) }
 		if err := check("--report", j.report); err != nil {
 			return err
 		}
@@ -59,68 +56,6 @@ func (j *jobFlags) reporting(action func(*cobra.Command, []string) error) func(*
 		}
 		return err
 	}
-}
-
-// checkOutside refuses a file of the command's own in the output location, where it would spoil an output
-// or stop a job. That does not go for the directory above gen's tables, nor for a hidden file in another engine's output.
-func checkOutside(cmd *cobra.Command, flag, file, out string) error {
-	if cmd.Name() == "gen" || file == "" || out == "" {
-		return nil
-	}
-	foreign, _ := cmd.Flags().GetBool("rows-only")
-	below, inside := strings.CutPrefix(store.Canonical(file)+"/", store.Canonical(out)+"/")
-	if hidden := strings.Contains("/"+below, "/_") || strings.Contains("/"+below, "/."); inside && (!foreign || !hidden) {
-		return refusal{fmt.Errorf("%s %s lies in %s, which must hold nothing but the output: put it elsewhere", flag, file, out)}
-	}
-	return nil
-}
-
-// inputFlags may name a file that a command reads.
-var inputFlags = []string{"left", "right", "file", "args", "faults", envFileFlag}
-
-// checkNoInput refuses a file of the command's own that would spoil an input. Any Parquet
-// file counts as one, since a table's files are not known until its job has listed them.
-func checkNoInput(flags *pflag.FlagSet, flag, file string) error {
-	info, err := os.Stat(file)
-	if err != nil || !info.Mode().IsRegular() {
-		return nil //nolint:nilerr // There is nothing to spoil.
-	}
-	inputs := slices.Clone(flags.Args())
-	for _, name := range inputFlags {
-		if f := flags.Lookup(name); f != nil {
-			inputs = append(inputs, strings.TrimPrefix(f.Value.String(), "@"))
-		}
-	}
-	if f := flags.Lookup("table"); f != nil {
-		for _, given := range f.Value.(interface{ GetSlice() []string }).GetSlice() {
-			_, url, _ := strings.Cut(given, "=")
-			inputs = append(inputs, strings.TrimPrefix(url, "@"))
-		}
-	}
-	for _, path := range inputs {
-		if input, err := os.Stat(store.Absolute(path)); err == nil && os.SameFile(input, info) {
-			return refusal{fmt.Errorf("%s %s is an input, which it would spoil: put it elsewhere", flag, file)}
-		}
-	}
-	if startOf(file) == "PAR1" {
-		return refusal{fmt.Errorf("%s %s is a Parquet file, which it would spoil: put it elsewhere", flag, file)}
-	}
-	return nil
-}
-
-// startOf returns up to four bytes of a regular file. What cannot be read is no input, and gives none.
-func startOf(file string) string {
-	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
-		return ""
-	}
-	f, err := os.Open(file)
-	if err != nil {
-		return ""
-	}
-	defer f.Close()
-	var start [4]byte
-	n, _ := f.Read(start[:])
-	return string(start[:n])
 }
 
 // run runs a program, showing its progress, and writes --report.
@@ -227,7 +162,7 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	lenient.BoolP("help", "h", false, "")
 	line := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(word string) bool { return strings.HasPrefix(word, "---") || strings.HasPrefix(word, "--=") })
 	settings := first.String(envFileFlag, os.Getenv(role.VariableFor(envFileFlag)), "")
-	if _ = first.Parse(line); startOf(*settings) != "" {
+	if _ = first.Parse(line); hasText(*settings) {
 		_ = loadEnvironment(*settings, variablesOf(cmd.Root())) // The user has had an error already.
 	}
 	path := lenient.String("report", os.Getenv(role.VariableFor("report")), "")
@@ -237,14 +172,7 @@ func reportRefusal(cmd *cobra.Command, why error) {
 	}
 	lenient.StringArray("table", []string{os.Getenv(role.VariableFor("table"))}, "")
 	_ = lenient.Parse(line)
-	if cmp.Or(checkOutside(cmd, "--report", *path, *out), checkNoInput(lenient, "--report", *path), checkNoProgramsInput(cmd, lenient, "--report", *path)) != nil {
-		return
-	}
-	if !hasFlag && !isWrittenBy("--report", *path) {
-		return
-	}
-	// Such a line does not say which of its words are inputs, so any other text is spared.
-	if startOf(*path) != "" && !strings.HasSuffix(*path, ".json") && !isStandardStream(*path) && !isWrittenBy("--report", *path) {
+	if checkOwnFile(cmd, lenient, "--report", *path, *out) != nil || !hasFlag && !isWrittenBy("--report", *path) {
 		return
 	}
 	data, _ := json.Marshal(report.Report{Status: statusOfLine(cmd, why), Reason: why.Error(), Ranks: []report.Rank{}}) // it holds only strings and numbers

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +26,7 @@ func TestACommandThatRunsNoJobReplacesItsReportToo(t *testing.T) {
 		report.Succeeded: {"gen", "--out", dir + "/data", "--variants", "10", "--samples", "10"},
 		report.Refused:   {"verify", "--left", dir + "/none", "--right", dir + "/none", "--on", "k", "--out", dir + "/none"},
 	} {
-		if err := os.WriteFile(path, []byte(`{"status":"stale"}`), 0o666); err != nil {
+		if err := os.WriteFile(path, []byte(`{"status":"failed"}`), 0o666); err != nil {
 			t.Fatal(err)
 		}
 		root := rootCommand()
@@ -77,7 +79,7 @@ func TestACommandPutsNoFileOfItsOwnInTheOutputLocation(t *testing.T) {
 
 func TestACommandWritesNoFileOfItsOwnOverAnInput(t *testing.T) {
 	t.Chdir(t.TempDir())
-	files := map[string]string{"t/a": "PAR1 and so on", "list": "t/a\n", "step.py": "pass", "env": "# none", "t/old.json": "{}"}
+	files := map[string]string{"t/a": "PAR1 and so on", "list": "t/a\n", "step.py": "pass", "env": "# none", "t/old.json": `{"status":"failed"}`}
 	_ = os.Mkdir("t", 0o777)
 	for name, text := range files {
 		if err := os.WriteFile(name, []byte(text), 0o666); err != nil {
@@ -174,7 +176,8 @@ func TestALabHostWithoutMemoryOrWorkersIsRefused(t *testing.T) {
 
 func TestALineThatIsNotUnderstoodWritesItsReportWhereAValidOneWould(t *testing.T) {
 	defer func(args []string) { os.Args = args }(os.Args)
-	for _, before := range []string{"not yet run", `{"depth": 3}`} {
+	const earlier = `{"status":"succeeded","reason":""}`
+	for _, before := range []string{"", earlier, "not yet run", `{"depth": 3}`} {
 		for _, cmd := range []*cobra.Command{joinCommand(), sqlCommand(), runCommand()} {
 			file := t.TempDir() + "/run.json"
 			if err := os.WriteFile(file, []byte(before), 0o666); err != nil {
@@ -183,7 +186,7 @@ func TestALineThatIsNotUnderstoodWritesItsReportWhereAValidOneWould(t *testing.T
 			os.Args = []string{"lockstep", cmd.Name(), "--out", "out", "--report", file}
 			reportRefusal(cmd, errors.ErrUnsupported)
 			after, _ := os.ReadFile(file)
-			if mayBeInput := cmd.Name() == "run"; mayBeInput && string(after) != before || !mayBeInput && !isWrittenBy("--report", file) {
+			if mayBeInput := before != "" && before != earlier; mayBeInput && string(after) != before || !mayBeInput && !strings.Contains(string(after), "refused") {
 				t.Errorf("%s has made %q of %q", cmd.Name(), after, before)
 			}
 		}
@@ -253,5 +256,82 @@ func TestAReportOnStandardOutputIsAddedToTheLogThere(t *testing.T) {
 	text, _ := os.ReadFile(log.Name())
 	if !strings.HasPrefix(string(text), "last night\nGenerated") || !strings.Contains(string(text), "\n"+`{"status":"succeeded"`) {
 		t.Errorf("it ended with %v, and the log has %.100q", err, text)
+	}
+}
+
+func TestACommandWritesNoFileOfItsOwnOverATableOfText(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const row = `{"status":"failed","reason":"late"}` + "\n"
+	files := map[string]string{"days/1.jsonl": `{"k":1}`, "days/2.jsonl": row + row, "calls.txt": "k;v\n1;2\n", "one.json": row}
+	_ = os.Mkdir("days", 0o777)
+	for name, text := range files {
+		if err := os.WriteFile(name, []byte(text), 0o666); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for file, table := range map[string]string{"days/1.jsonl": "days", "days/2.jsonl": "days/*.jsonl", "calls.txt": "calls.txt#delim=;", "one.json": "one.json#format=jsonl"} {
+		for _, flag := range []string{"--report", "--events"} {
+			root := rootCommand()
+			root.SetArgs([]string{"sql", "--table", "t=" + table, "--dry-run", flag, file, "FROM t"})
+			err := root.ExecuteContext(t.Context())
+			if text, _ := os.ReadFile(file); statusOf(err) != report.Refused || string(text) != files[file] {
+				t.Errorf("%s %s ended with %v, and the file has %.60q", flag, file, err, text)
+			}
+		}
+	}
+}
+
+func TestADeploymentChangesOnlyWhatItsLineAsksFor(t *testing.T) {
+	t.Chdir(t.TempDir())
+	function := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		t.Errorf("the function got %s %s", r.Method, r.URL)
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	defer function.Close()
+	for name, value := range map[string]string{"ENDPOINT_URL": function.URL, "REGION": "us-east-1", "ACCESS_KEY_ID": "key", "SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv("AWS_"+name, value)
+	}
+	deploy := func(words ...string) (template []byte, _ error) {
+		root := rootCommand()
+		root.SetArgs(append([]string{"deploy", "--template", "t.yaml"}, words...))
+		err := root.ExecuteContext(t.Context())
+		template, _ = os.ReadFile("t.yaml")
+		return template, err
+	}
+	if template, err := deploy("missing", "--zip", "code.zip"); statusOf(err) != report.Refused || template != nil {
+		t.Errorf("a deployment of nothing ended with %v, and wrote %d bytes", err, len(template))
+	}
+	t.Setenv("LOCKSTEP_LAMBDA", "live")
+	if template, err := deploy(); err != nil || len(template) == 0 {
+		t.Errorf("it ended with %v, and wrote %d bytes", err, len(template))
+	}
+}
+
+func TestAGenThatFailsWhileItWritesKeepsItsMarks(t *testing.T) {
+	out := t.TempDir()
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() {
+		defer interrupt()
+		for ctx.Err() == nil && !hasText(out+"/samples/_generating/unfinished") {
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	root := rootCommand()
+	root.SetArgs([]string{"gen", "--out", out, "--variants", "1000000000", "--samples", "1000000000", "--file-rows", "1000000000"})
+	// A file that it has begun to publish may yet appear.
+	if err := root.ExecuteContext(ctx); err == nil || !hasText(out+"/variants/_generating/unfinished") {
+		t.Errorf("it ended with %v, or has given its place back", err)
+	}
+	interrupt()
+}
+
+func TestStatusDoesNotSayNoJobIfItCannotLook(t *testing.T) {
+	for name, value := range map[string]string{"CA_BUNDLE": t.TempDir() + "/missing", "REGION": "us-east-1", "ENDPOINT_URL": "http://127.0.0.1:1"} {
+		t.Setenv("AWS_"+name, value)
+	}
+	root := rootCommand()
+	root.SetArgs([]string{"status", "--out", "s3://bucket/out"})
+	if err := root.ExecuteContext(t.Context()); statusOf(err) != report.Failed {
+		t.Errorf("it ended as %s: %v", statusOf(err), err)
 	}
 }

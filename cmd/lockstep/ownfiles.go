@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -13,22 +15,80 @@ import (
 	"lockstep/internal/lazy"
 	"lockstep/internal/python"
 	"lockstep/internal/report"
+	"lockstep/store"
 )
 
-// checkNoProgramsInput is checkNoInput for run. A program may read a file of any kind, and only its
-// own code may know which. So a file that holds anything is written only if the same flag has made it.
-func checkNoProgramsInput(cmd *cobra.Command, flags *pflag.FlagSet, flag, file string) error {
-	if cmd.Name() != "run" || file == "" {
+// checkOwnFile refuses a file that --report, --events, --profile or --html must not write.
+func checkOwnFile(cmd *cobra.Command, flags *pflag.FlagSet, flag, file, out string) error {
+	if file == "" {
 		return nil
 	}
+	if err := checkOutside(cmd, flag, file, out); err != nil {
+		return err
+	}
+	if isNamedInput(flags, file) {
+		return refusal{fmt.Errorf("%s %s is an input, which it would spoil: put it elsewhere", flag, file)}
+	}
 	text, _ := flags.GetString("args")
-	if slices.ContainsFunc(flags.Args(), func(program string) bool { return isPython(program) && python.Declares(program, text, file) }) {
+	if cmd.Name() == "run" && slices.ContainsFunc(flags.Args(), func(program string) bool { return isPython(program) && python.Declares(program, text, file) }) {
 		return refusal{fmt.Errorf("%s %s is among the program's inputs, which it would spoil: put it elsewhere", flag, file)}
 	}
-	if startOf(file) != "" && !isStandardStream(file) && !isWrittenBy(flag, file) {
-		return refusal{fmt.Errorf("%s %s holds something else, which the program may read: remove it, or name another file", flag, file)}
+	// A table's files are not known until its job has listed them, and a program may read any file.
+	if hasText(file) && !isStandardStream(file) && !isWrittenBy(flag, file) {
+		return refusal{fmt.Errorf("%s %s holds something else, which may be an input that it would spoil: remove it, or name another file", flag, file)}
 	}
 	return nil
+}
+
+// checkOutside refuses a file of the command's own in the output location, where it would spoil an output
+// or stop a job. That does not go for the directory above gen's tables, nor for a hidden file in another engine's output.
+func checkOutside(cmd *cobra.Command, flag, file, out string) error {
+	if cmd.Name() == "gen" || out == "" {
+		return nil
+	}
+	foreign, _ := cmd.Flags().GetBool("rows-only")
+	below, inside := strings.CutPrefix(store.Canonical(file)+"/", store.Canonical(out)+"/")
+	if hidden := strings.Contains("/"+below, "/_") || strings.Contains("/"+below, "/."); inside && (!foreign || !hidden) {
+		return refusal{fmt.Errorf("%s %s lies in %s, which must hold nothing but the output: put it elsewhere", flag, file, out)}
+	}
+	return nil
+}
+
+// inputFlags may name a file that a command reads.
+var inputFlags = []string{"left", "right", "file", "args", "faults", envFileFlag}
+
+// isNamedInput reports whether the command line names a regular file as an input.
+func isNamedInput(flags *pflag.FlagSet, file string) bool {
+	info, err := os.Stat(file)
+	if err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	isIt := func(path string) bool {
+		input, err := os.Stat(store.Absolute(strings.TrimPrefix(path, "@")))
+		return err == nil && os.SameFile(input, info)
+	}
+	inputs := slices.Clone(flags.Args())
+	for _, name := range inputFlags {
+		if f := flags.Lookup(name); f != nil {
+			inputs = append(inputs, f.Value.String())
+		}
+	}
+	if f := flags.Lookup("table"); f != nil {
+		for _, given := range f.Value.(interface{ GetSlice() []string }).GetSlice() {
+			_, url, _ := strings.Cut(given, "=")
+			inputs = append(inputs, url)
+		}
+	}
+	return slices.ContainsFunc(inputs, func(path string) bool {
+		options := strings.LastIndexByte(path, '#')
+		return isIt(path) || options > 0 && isIt(path[:options])
+	})
+}
+
+// hasText reports whether a file is regular and not empty.
+func hasText(file string) bool {
+	info, err := os.Stat(file)
+	return err == nil && info.Mode().IsRegular() && info.Size() > 0
 }
 
 // isStandardStream reports whether a name such as /dev/stdout leads to a file that the command prints to anyway.
@@ -54,27 +114,34 @@ func writeOwnFile(file string, data []byte) error {
 	return os.WriteFile(file, data, 0o666)
 }
 
-// reportStart matches a report also if a full disk has cut it short.
-var reportStart = lazy.Compile(`^{"status":"(succeeded|failed|refused)","reason":"`)
+// cutReport matches a report that a full disk has cut short.
+var cutReport = lazy.Compile(`^{"status":"(succeeded|failed|refused)","reason":"[^\n]*$`)
 
-// isWrittenBy reports whether a file begins with a report or with an event, as the flag's would.
+var htmlStart = lazy.Compile(`^(?i)<!doctype html`)
+
+// isWrittenBy reports whether a file holds one report, or begins with an event or a page, as the flag's would.
 func isWrittenBy(flag, file string) bool {
 	f, err := os.Open(file)
 	if err != nil {
 		return false
 	}
 	defer f.Close()
-	text := bufio.NewReader(f)
-	if start, _ := text.Peek(text.Size()); flag == "--report" && reportStart().Match(start) {
-		return true
+	if flag == "--html" {
+		return htmlStart().MatchReader(bufio.NewReader(f))
 	}
 	var first struct {
 		Status             report.Status
 		Event, Incarnation json.RawMessage
 	}
-	_ = json.NewDecoder(text).Decode(&first) // Anything else leaves it empty.
-	if flag == "--events" {
-		return first.Event != nil && first.Incarnation != nil
+	values := json.NewDecoder(f)
+	err = values.Decode(&first) // Anything else leaves it empty.
+	switch {
+	case flag != "--report":
+		return flag == "--events" && first.Event != nil && first.Incarnation != nil
+	case err != nil:
+		_, err := f.Seek(0, io.SeekStart)
+		return err == nil && cutReport().MatchReader(bufio.NewReader(f))
 	}
-	return slices.Contains([]report.Status{report.Succeeded, report.Failed, report.Refused}, first.Status)
+	// Rows of JSON may have a status too.
+	return slices.Contains([]report.Status{report.Succeeded, report.Failed, report.Refused}, first.Status) && !values.More()
 }

@@ -33,7 +33,7 @@ traffic by rank and route, and the heavy keys.`,
 			if err != nil {
 				return err
 			}
-			if err := cmp.Or(checkOutside(cmd, "--html", path, args[0]), checkNoInput(cmd.Flags(), "--html", path)); err != nil {
+			if err := checkOwnFile(cmd, cmd.Flags(), "--html", path, args[0]); err != nil {
 				return err
 			}
 			var page bytes.Buffer

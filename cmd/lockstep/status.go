@@ -49,7 +49,7 @@ job runs or after. It exits with 2 if there is no job there.`,
 func readStatus(ctx context.Context, out string) (*report.Snapshot, error) {
 	s, err := store.Open(ctx, store.Absolute(out))
 	if err != nil {
-		return nil, refusal{err}
+		return nil, err // A refusal would say that there is no job.
 	}
 	status, err := location.ReadStatus(ctx, s)
 	if errors.Is(err, store.ErrNotFound) {

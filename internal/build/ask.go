@@ -21,6 +21,9 @@ const replyWords = "\nlockstep reply "
 // ErrNoReply is the error of an executable that has ended in order, and not replied.
 var ErrNoReply = errors.New("it did not reply")
 
+// ErrOlder is the error of an executable that says which it is, as those of 0.1.0 do, and takes no question.
+var ErrOlder = errors.New("it was built with an earlier release of Lockstep, which would ignore --run-id")
+
 // Ask starts an executable with the Question, sends it a value, and decodes the one that it gives to [Reply].
 // log gets the lines that it prints on its standard error.
 func Ask(ctx context.Context, executable string, question, reply any, log func(line string)) error {
@@ -39,7 +42,9 @@ func Ask(ctx context.Context, executable string, question, reply any, log func(l
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	_, rest, found := bytes.Cut(printed, []byte(replyWords))
-	if !found {
+	if !found && bytes.Contains(printed, []byte(answerWords)) {
+		return ErrOlder
+	} else if !found {
 		return ErrNoReply
 	}
 	line, _, _ := bytes.Cut(rest, []byte("\n"))
