@@ -32,7 +32,9 @@ Steps that save nothing leave nothing behind, and so fail no later one.
 **Text.** A type cannot tell `'7.4'` from a word, so text is still judged by its values, and only against numbers of the same name. Its words are passed over, and no longer excuse its numbers.
 The price is that codes such as `'250.01'` and `'V70.0'`, and then integers under the same name, need a group if the step has loaded DuckDB.
 
-## What is left
+## What was left
+
+[Text of another name](bugs/shuffle-separates-text-of-another-name.md) and [durations](bugs/shuffle-separates-durations-within-a-microsecond.md) were mended later.
 
 Text against a key of another name is not checked, nor is text that spells a time against a date or a zoned time. To check them would fail every program that counts words.
 `test_text_is_not_compared_with_a_key_of_another_name` shows the limit.

@@ -143,7 +143,7 @@ type watch struct {
 
 // look brings w up to date, and fails unless all is as when the job began. touched says that
 // something may have been otherwise for a while. Unless it is thorough, it may put off a part.
-func (w *watch) look(ctx context.Context, args Args, thorough bool) (touched bool, _ error) {
+func (w *watch) look(ctx context.Context, job string, args Args, thorough bool) (touched bool, _ error) {
 	found, err := listInputs(ctx, w.Directory, args.Inputs)
 	if err != nil {
 		return false, lockstep.Fatal(err)
@@ -160,7 +160,14 @@ func (w *watch) look(ctx context.Context, args Args, thorough bool) (touched boo
 			busy[directory] = true
 		}
 	}
-	w.Marks, w.Busy = found.marks, busy
+	if len(w.Busy) > 0 && len(busy) > 0 && sawStray(job, found.files) {
+		touched = true
+	}
+	if w.Marks, w.Busy = found.marks, busy; len(busy) == 0 {
+		stopWatchingForStrays(job)
+	} else if err := watchForStrays(job, found.files); err != nil {
+		return false, lockstep.Fatal(err)
+	}
 	rewritten, err := w.Code.look(ctx, args.localProgram(), thorough)
 	return touched || rewritten, err
 }

@@ -175,18 +175,30 @@ func (s *scanner) afterYear(year uint64) (residue uint64, ok bool) {
 	return residueOf(midnight), len(*s) == 0
 }
 
-// tenth is the residue of 0.1.
-var tenth = new(big.Int).ModInverse(big.NewInt(10), big.NewInt(prime)).Uint64()
+// millionth is the residue of 0.000001.
+var millionth = new(big.Int).ModInverse(big.NewInt(1_000_000), big.NewInt(prime)).Uint64()
+
+// fraction reads the digits after the point of a time.
+func (s *scanner) fraction() (microseconds uint64, hasMore bool) {
+	digits := *s
+	_, count := s.digits()
+	for i := range 6 {
+		if microseconds *= 10; i < count {
+			microseconds += uint64(digits[i] - '0')
+		}
+	}
+	return microseconds, count > 6 && len(bytes.Trim(digits[6:count], "0")) > 0
+}
 
 // afterHour reads the rest of a time of day, with its offset from UTC if it has one.
+// Like every time in a shuffle, it is cut to microseconds, towards zero.
 func (s *scanner) afterHour(hour uint64, midnight int64) (residue uint64, ok bool) {
 	minute, ok := s.field(":")
 	second, _ := s.field(":")
+	var microseconds uint64
+	var hasMore bool
 	if s.skip(".") != 0 {
-		var places int
-		for residue, places = s.digits(); places > 0; places-- {
-			residue = times(residue, tenth)
-		}
+		microseconds, hasMore = s.fraction()
 	}
 	if sign := s.skip("Z+-"); sign == '+' || sign == '-' {
 		offset, count := s.digits()
@@ -200,5 +212,9 @@ func (s *scanner) afterHour(hour uint64, midnight int64) (residue uint64, ok boo
 		}
 		minute -= east
 	}
-	return (residue + residueOf(midnight+3600*int64(hour)+int64(60*minute+second))) % prime, ok && len(*s) == 0
+	seconds := midnight + 3600*int64(hour) + int64(60*minute+second)
+	if seconds < 0 && hasMore {
+		microseconds++
+	}
+	return (times(microseconds, millionth) + residueOf(seconds)) % prime, ok && len(*s) == 0
 }

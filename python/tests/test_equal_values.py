@@ -131,29 +131,61 @@ def test_keys_that_round_alike_beside_a_blank_an_odd_spelling_or_a_word_are_refu
         run(program, workers=3)
 
 
-@pytest.mark.parametrize(("nanoseconds", "engine", "fails"), [(1, "duckdb", True), (0, "duckdb", False), (1, "pandas", False)])
-def test_durations_that_duckdb_would_cut_to_microseconds_are_refused_beside_coarser_ones(nanoseconds, engine, fails):
+@pytest.mark.parametrize("other", ["ns", "us"])
+def test_times_that_an_engine_cuts_to_microseconds_lie_together(other):
     program = f"""
-        import {engine}, pyarrow as pa
+        import duckdb, pyarrow as pa
         def step(r):
-            own = range(r.rank, 40, r.ranks)
-            r.shuffle(dict(x=pa.array([1000 * i + {nanoseconds} for i in own], pa.duration("ns"))), "x")
-            r.shuffle(dict(y=pa.array(own, pa.duration("us"))), "y")
+            def shuffled(kind, unit, more):
+                own = range(r.rank - 20, 20, r.ranks)
+                ticks = list(own) if unit == "us" else [1000 * i + (more if i >= 0 else -more) for i in own]
+                return r.shuffle(dict(k=pa.array(ticks, kind(unit))), "k")
+            a, b = shuffled(pa.duration, "ns", 100), shuffled(pa.duration, "{other}", 200)
+            zoned = lambda unit: pa.timestamp(unit, "UTC")
+            c, d = shuffled(zoned, "ns", 100), shuffled(zoned, "{other}", 200)
+            c, d = (t["k"].cast(zoned("us"), safe=False).cast(pa.int64()) for t in (c, d))
+            r.write(dict(n=[len(duckdb.sql("FROM a JOIN b USING (k)")), len(set(c.to_pylist()) & set(d.to_pylist()))]))
         """
-    with pytest.raises(lockstep.Failed, match="cast both keys to one type") if fails else contextlib.nullcontext():
-        run(program, workers=2)
+    assert sum(run(program, workers=3).dataset().to_table()["n"].to_pylist()) == 80
 
 
-def test_text_is_not_compared_with_a_key_of_another_name():
-    """So a program may shuffle by a word and then by a count. docs/python.md states the price: this join lacks rows."""
-    program = """
+@pytest.mark.parametrize("year", [1969, 2027])
+def test_a_time_with_nanoseconds_lies_with_its_text(year):
+    program = f"""
+        import pyarrow as pa
+        def step(r):
+            text = pa.array([f"{year}-03-04 05:06:07.0000{{i:02}}123" for i in range(r.rank, 40, r.ranks)])
+            a, b = r.shuffle(dict(k=text), "k"), r.shuffle(dict(k=text.cast(pa.timestamp("ns"))), "k")
+            r.write(pa.table(dict(k=a["k"].cast(pa.timestamp("ns")))).join(b, "k", join_type="inner"))
+        """
+    assert run(program, workers=3).rows == 40
+
+
+@pytest.mark.parametrize(
+    ("text", "value", "fails"),
+    [
+        ("i || '.4'", "i", True),
+        ("(DATE '2027-01-01' + i::INT) || ' 12:00:00'", "DATE '2027-01-01' + i::INT", True),
+        ("(DATE '2027-01-01' + i::INT)::TEXT", "(DATE '2027-01-01' + i::INT)::TIMESTAMPTZ", True),
+        ("(DATE '2027-01-01' + i::INT) || ' 00:00:00'", "DATE '2027-01-01' + i::INT", False),
+        (
+            "(DATE '2027-01-01' + i::INT) || ' 00:00:00+00'",
+            "((DATE '2027-01-01' + i::INT) || ' 00:00:00+00')::TIMESTAMPTZ",
+            False,
+        ),
+        ("if(i % 10 = 5, i || '.4', 'word ' || i)", "i", False),  # A program may shuffle by a word and then by a count.
+    ],
+)
+def test_text_that_spells_values_is_compared_with_a_key_of_another_name(text, value, fails):
+    program = f"""
         import duckdb
         def step(r):
-            own = range(r.rank, 100, r.ranks)
-            a, b = r.shuffle({"x": [f"{i}.4" for i in own]}, by="x"), r.shuffle({"y": own}, by="y")
-            r.write(duckdb.sql("FROM a JOIN b ON x = y"))
+            own = f"FROM range({{r.rank}}, 100, {{r.ranks}}) t(i)"
+            r.shuffle(duckdb.sql("SELECT {text} AS x " + own), by="x")
+            r.shuffle(duckdb.sql("SELECT {value} AS y " + own), by="y")
         """
-    assert run(program, workers=3).rows < 100
+    with pytest.raises(lockstep.Failed, match="cast both keys to one type") if fails else contextlib.nullcontext():
+        run(program, workers=3)
 
 
 def test_a_step_that_has_loaded_duckdb_can_shuffle_by_text_and_then_in_another_group_by_its_whole_part():

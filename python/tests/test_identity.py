@@ -279,6 +279,23 @@ def step(r):
     assert answer() == ["good"]
 
 
+@pytest.mark.parametrize("url", ["in", "in/*.txt"])
+def test_a_temporary_file_excuses_no_stray_file_in_its_own_directory(url):
+    program = f"""
+# lockstep-input: {url}
+import glob, os
+def step(r):
+    os.system("sleep 0.02; touch in/genes.db-wal; rm in/genes.db-wal; echo >> attempts")
+    meddles = os.path.getsize("attempts") == 2
+    if meddles: os.system("touch in/stray.txt")
+    r.write({{"v": glob.glob("in/*.txt")}})
+    if meddles: os.remove("in/stray.txt")
+"""
+    put("home/program.py", program)
+    put("in/a.txt")
+    assert answer() == ["in/a.txt"]
+
+
 def test_a_temporary_file_beside_a_glob_may_outlast_some_rounds():
     step = "def step(r):\n  os.system('touch in/lock' + '; rm in/lock' * (r.number % 3 != 2))\n  return r.number < 10"
     put("home/program.py", f"# lockstep-input: in/*.txt\nimport os\n{step}")

@@ -23,7 +23,10 @@ ODD = pa.scalar(0x9E3779B97F4A7C15, pa.uint64())
 
 class Hasher:
     def __init__(self, worker: Worker, is_exact: bool = False) -> None:
-        """Unless it is exact, the decimal 0.1 has the hash of the double 0.1, which SQL calls equal to it."""
+        """Unless it is exact, the decimal 0.1 has the hash of the double 0.1, which SQL calls equal to it.
+
+        Times then count only by their whole microseconds.
+        """
         self._worker, self._is_exact = worker, is_exact
 
     def exact(self) -> "Hasher":
@@ -70,6 +73,8 @@ class Hasher:
             return self._of_integers(a, SECONDS_IN_A_DAY)
         if types.is_interval(t):
             return self.of(a.view(pa.binary(t.byte_width)))
+        if getattr(t, "unit", None) == "ns" and not self._is_exact:  # DuckDB cuts durations so, and before 2.0 zoned times.
+            return self._of_integers(pc.divide(a.view(pa.int64()), 1000), pow(10, -_layouts.UNIT_DIGITS["us"], PRIME))
         if types.is_temporal(t):
             return self._of_integers(a, pow(10, -_layouts.UNIT_DIGITS["ms" if types.is_date64(t) else t.unit], PRIME))
         a = a.cast(pa.large_binary())

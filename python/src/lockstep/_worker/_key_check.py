@@ -5,8 +5,8 @@ A shuffle never learns what it is joined with, so it compares its keys with all 
 
 - By type, with the key in the same position of any shuffle that has as many keys.
   A float rounds other numbers, and a time without a zone is moved to the engine's zone.
-  DuckDB alone cuts a duration to microseconds, so that counts only in a step that has loaded it.
-- Text, by its values, with numbers of the same name. Types cannot tell '7.4' from a word.
+- Text, by its values. Types cannot tell '7.4' from a word. It is compared with numbers of the same name, and if most
+  of it spells numbers or times, with those in the same position.
   pyarrow, pandas and Polars refuse such a join, so this counts only in a step that has loaded DuckDB.
 """
 
@@ -26,10 +26,15 @@ from lockstep._arrow import _layouts
 MANTISSA = {32: 24, 64: 53}
 # A double holds the powers of ten up to this. An engine divides by one to cast a decimal.
 EXACT_POWER_OF_TEN = 22
-TEXT, ZONE, MICROSECONDS = "text", "zone", "microseconds"
+TEXT, ZONE, DAY = "text", "zone", "day"
 NUMBER = r"^[+-]?(?P<whole>\d*)\.?(?P<fraction>\d*)(?:[eE](?P<sign>[+-]?)(?P<exponent>\d+))?$"
 # What DuckDB casts to a number with a fraction, or to a float.
 SPELLS_A_NUMBER = r"^\s*[+-]?(\d(_?\d)*\.?(\d(_?\d)*)?|\.\d(_?\d)*)([eE][+-]?\d+)?\s*$"
+SPELLS_A_DAY = r"^\s*\d{4}[-/]\d\d?[-/]\d\d?([ T].*)?$"
+HAS_A_TIME = r"\d[ T][\d:.]*[1-9]"
+HAS_A_ZONE = r":\d\d(\.\d*)? ?[-+A-Z]"
+# So many of a chunk's texts are looked at to tell whether most spell numbers or times.
+SAMPLE = 100
 
 
 class Trait(NamedTuple):
@@ -55,10 +60,12 @@ def traits_of(table: pa.Table, keys: Sequence[str], group: str) -> tuple[Trait, 
             described = f"{'.'.join(path)!r} ({a.type})"
             by_position, by_name = json.dumps([group, len(keys), position, path[1:]]), json.dumps([group, path])
             traits.update(Trait(by_position, rounding, is_changed, described) for rounding, is_changed in _of_type(a))
-            if _layouts.is_text(a.type):
-                traits.update(Trait(by_name, rounding, True, described, digits, True) for rounding, digits in _of_text(a))
-            else:
-                traits.update(Trait(by_name, rounding, False, described, digits) for rounding, digits in _against_text(a))
+            is_text = _layouts.is_text(a.type)
+            places = [by_name] + [by_position] * (not is_text or _mostly(a, SPELLS_A_NUMBER))
+            for rounding, digits in _of_text(a) if is_text else _against_text(a):
+                traits.update(Trait(place, rounding, is_text, described, digits, is_text) for place in places)
+            if is_text and _mostly(a, SPELLS_A_DAY):
+                traits.update(Trait(by_position, rounding, True, described, is_text=True) for rounding in _of_spelled_times(a))
     return tuple(sorted(traits))
 
 
@@ -78,10 +85,23 @@ def _of_type(a: pa.Array) -> Iterator[tuple[str, bool]]:
             yield "float64", True
     elif types.is_date(t) or types.is_timestamp(t):
         yield ZONE, not getattr(t, "tz", None)
-    elif types.is_duration(t) and t.unit != "ns":
-        yield MICROSECONDS, False
-    elif types.is_duration(t) and pc.any(pc.not_equal(a.cast(pa.duration("us"), safe=False).cast(t), a)).as_py():
-        yield MICROSECONDS, True
+        if types.is_date(t):
+            yield DAY, False
+
+
+def _mostly(text: pa.Array, pattern: str) -> bool:
+    present = text.drop_null()
+    sample = present[:: len(present) // SAMPLE + 1]
+    return bool(2 * pc.sum(pc.match_substring_regex(sample, pattern)).as_py() > len(sample))
+
+
+def _of_spelled_times(text: pa.Array) -> Iterator[str]:
+    """Yields what a cast to a date or to a zoned time would do to some of them."""
+    times = text.filter(pc.match_substring_regex(text, SPELLS_A_DAY))
+    if pc.any(pc.match_substring_regex(times, HAS_A_TIME)).as_py():
+        yield DAY
+    if not pc.all(pc.match_substring_regex(times, HAS_A_ZONE)).as_py():
+        yield ZONE
 
 
 def _against_text(a: pa.Array) -> Iterator[tuple[str, int]]:
@@ -162,8 +182,7 @@ class Keys:
     def check(self) -> None:
         """Raises if two shuffles' keys would be joined by rounding. A step may load DuckDB after its last shuffle."""
         for changed, kept in sorted(self._rounded):
-            needs_duckdb = changed.is_text or changed.rounding == MICROSECONDS
-            if not needs_duckdb or any("duckdb" in name for name in list(sys.modules) if "." not in name):
+            if not changed.is_text or any("duckdb" in name for name in list(sys.modules) if "." not in name):
                 how = "put the first in its own time zone" if changed.rounding == ZONE else "round the first"
                 raise TypeError(
                     f"this program shuffles by {changed.key} and by {kept.key}. An engine would {how} to compare them, "

@@ -1,0 +1,15 @@
+# A shuffle separated text from a key of another name
+
+`'7.4'` against 7, or a time in text against a date, lacked matches in DuckDB unless both keys had one name.
+
+**Found by** a review of the stated limits. A test demanded the missing rows.
+
+**Cause.** [Text was compared only by name](../keys-that-round-alike.md), so that a program could shuffle by a word and then by a count.
+
+**Fix.** If most of a chunk's text spells numbers, dates or times, it is also compared with the key in the same position. As before, that holds only once DuckDB is loaded, and `group=` is the way on.
+
+**What is left.** Numbers that are a minority among words, under another name. To count those would fail every program that counts words and has loaded DuckDB.
+
+**Cost.** Two patterns on 100 values of each chunk. A program that shuffles by version numbers in text, and then by a count, now needs a group.
+
+**Test.** `test_text_that_spells_values_is_compared_with_a_key_of_another_name`.

@@ -1,0 +1,19 @@
+# A temporary file excused a stray file
+
+Where SQLite's files came and went in a declared directory, a stray Parquet file that did so too was counted, with status 0.
+
+**Found by** an independent review of the stated limits. 0.1.0 failed such a job.
+
+**Cause.** A directory's times do not say which file came and went. So once that had happened in two attempts, [everything in the directory was excused](input-restored-within-a-round.md).
+
+**Fix.** While a directory is excused, the coordinator has inotify name the files that leave the inputs' directories. One with the suffix of an input beside it gets the round run again, unless it is hidden, has a name of SQLite or `tempfile`, or came and went in the attempt before too.
+A coordinator that has taken over has no names, and runs the round again. inotify only adds reasons to what the times say, so its blind spots make nothing worse.
+
+**Tries that failed.** Suffixes of all directories together took one directory's `lock` for a stray, since another had inputs with no suffix. A watch in each worker would end with its own step, while others still read, and the kernel allows a user 128 of them.
+Excusing only SQLite's names would fail programs that keep a lock there, which the manual allows.
+
+**What is left.** A stray file that another machine puts into such a directory on NFS, and [what S3 keeps no trace of](file-that-came-and-went-is-counted.md).
+
+**Cost.** None unless temporary files come and go. A temporary file like the inputs costs two attempts, not one.
+
+**Test.** `test_a_temporary_file_excuses_no_stray_file_in_its_own_directory`.
