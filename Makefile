@@ -54,9 +54,10 @@ install-python: $(VENV)/pytest $(VENV)/versitygw
 
 # uv fetches the tests' libraries several times as fast. Without their bytecode, every worker of
 # every test would compile them again wherever PYTHONDONTWRITEBYTECODE is set.
-$(VENV)/pytest: python/requirements-test.txt python/constraints-test.txt | $(VENV)/pip
+$(VENV)/pytest: python/requirements-test.txt python/constraints-test.txt python/requirements-oldest.txt | $(VENV)/pip
 	$(VENV)/pip install -q -c python/constraints-test.txt uv
 	$(VENV)/uv pip install -q --compile-bytecode --python $(VENV)/python -r $<
+	$(VENV)/uv pip install -q --compile-bytecode --python $(VENV)/python --no-deps --target $(VENV)/../oldest -r python/requirements-oldest.txt
 	touch $@
 
 $(VENV)/pip:

@@ -14,6 +14,9 @@ import (
 // WorkPrefix begins the keys in an output location that are not output.
 const WorkPrefix = "_lockstep/"
 
+// StagedTables begins the keys of tables that were in the submitter's memory.
+const StagedTables = WorkPrefix + "tables/"
+
 // Every key below has the job's id in it. So a process that outlives its job
 // cannot write over, or add to, what another job keeps in the same location.
 

@@ -1,10 +1,15 @@
 package joblog
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
+	"path"
+	"strings"
 
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
+	"lockstep/store"
 )
 
 // Report returns as much of a job's report as its log knows.
@@ -16,7 +21,7 @@ func (h *History) Report() *report.Report {
 	if h.Leader == nil {
 		return r
 	}
-	r.Program, r.Workers, r.RunID = h.Leader.Program, h.Leader.Ranks, h.RunID()
+	r.Program, r.Workers, r.RunID, r.Digest = h.Leader.Program, h.Leader.Ranks, h.RunID(), h.digest()
 	r.Ranks = make([]report.Rank, r.Workers)
 	redone := map[wire.Round]int{}
 	r.EarlierSeconds = h.Earlier.Seconds()
@@ -46,6 +51,27 @@ func (h *History) RunID() string {
 		return ""
 	}
 	return h.Entries[0].Takeover.RunID
+}
+
+// digest leaves out the release, and where tables from the submitter's memory were put. Their names say what they hold.
+func (h *History) digest() string {
+	if len(h.Entries) == 0 {
+		return ""
+	}
+	text := fmt.Appendf(nil, "%q %s\n", h.Leader.Program, h.Leader.Args)
+	var staged string
+	for _, in := range h.Entries[0].Inputs {
+		if location, _, found := strings.Cut(in.Name, "/"+StagedTables); found {
+			staged = path.Base(location) + "/" + StagedTables
+		}
+		if in.Name != ProgramInput {
+			text = append(append(text, in.Name...), "\x00"+in.Version+"\x00"...)
+		}
+	}
+	if staged != "" {
+		text = bytes.ReplaceAll(text, []byte(staged), nil)
+	}
+	return store.Hash(text)
 }
 
 // Usage returns what the job is last known to have used, apart for the workers that had ended and those that had not.

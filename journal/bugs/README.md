@@ -33,6 +33,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [alleles-on-changed-input](alleles-on-changed-input.md): A Python program was resumed on other input files, and committed a mix of both.
 - [an-open-pass-outlasts-its-workers](an-open-pass-outlasts-its-workers.md): A sort on short lives failed, because a round was saved with a pass that its one full bucket could not take in a life.
 - [another-range-is-taken-for-the-first](another-range-is-taken-for-the-first.md): A read from an object's start accepted a reply with another range.
+- [answer-with-a-column-named-filename-raises](answer-with-a-column-named-filename-raises.md): The job succeeded, and `sql()` then raised a bare error of pyarrow.
 - [array-of-a-library-s-type-arrives-as-bytes](array-of-a-library-s-type-arrives-as-bytes.md): A NumPy array whose type another library defines arrived as bare bytes.
 - [arrays-of-different-lengths](arrays-of-different-lengths.md): A Python reduction stretched an array of one element over the others.
 - [arrow-changes-rare-layouts](arrow-changes-rare-layouts.md): Three rare Arrow layouts reached another rank, or the output, with other values.
@@ -100,6 +101,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [damaged-verdict-drops-a-job](damaged-verdict-drops-a-job.md): One flipped bit in a verdict cost a job its location.
 - [dangling-link-is-called-a-changed-input](dangling-link-is-called-a-changed-input.md): A symbolic link whose target had gone made every run fail with "the object has changed" and status 1, so schedulers tried again for nothing.
 - [dataset-partition-loses-to-file](dataset-partition-loses-to-file.md): A dataset was joined with the values that its files stored, where pyarrow takes those of its directories.
+- [dataset-with-a-json-column-is-refused](dataset-with-a-json-column-is-refused.md): A pyarrow dataset whose files have a JSON column was refused, and told to rewrite them.
 - [dataset-wraps-int96](dataset-wraps-int96.md): `result.dataset()` turned Spark's timestamp 9999-12-31 into one of 1816.
 - [dated-verify-folder-of-an-input-gets-the-old-answer](dated-verify-folder-of-an-input-gets-the-old-answer.md): A Python job was reported as finished after a change in its input's folder `_verify-20270108/`.
 - [dead-iceberg-files-of-lockstep-are-read](dead-iceberg-files-of-lockstep-are-read.md): A query of an Iceberg table's separate data directory succeeded with overwritten and uncommitted rows, if Lockstep had written the files.
@@ -130,6 +132,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [deploy-names-another-key](deploy-names-another-key.md): `deploy` told Lambda of another object than the zip that it had written.
 - [deploy-needs-an-undocumented-right](deploy-needs-an-undocumented-right.md): With just the documented rights, `deploy` was refused unless it had `--arch`.
 - [deploy-still-changes-a-processor](deploy-still-changes-a-processor.md): `deploy` gave all functions of a list the first one's processor, and took x86_64 if it could not ask.
+- [deploy-template-alone-replaces-the-functions-code](deploy-template-alone-replaces-the-functions-code.md): With `LOCKSTEP_LAMBDA` among the settings, a line that only asked for the template also gave the live function this command as its code.
 - [deploy_keeps_the_handler](deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [detached-process-hangs-the-command](detached-process-hangs-the-command.md): The command waited for as long as a process lived that a step had detached.
 - [different-enums-unite-as-text](different-enums-unite-as-text.md): After a union or `coalesce` of two such enums, the greatest of low, mid, high and crit was mid.
@@ -145,6 +148,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [duckdb-bignum-and-bit-become-inner-bytes](duckdb-bignum-and-bit-become-inner-bytes.md): A DuckDB relation's `BIGNUM` 10 came out as the bytes 80 00 01 0A, and a `BIT` likewise, where its own file has text.
 - [duckdb-enum-is-still-compared-as-text](duckdb-enum-is-still-compared-as-text.md): A query on a DuckDB relation orders an `ENUM` by its text, where DuckDB goes by the order of its values.
 - [duckdb-relation-loses-its-types](duckdb-relation-loses-its-types.md): A relation's UUID, JSON, GEOMETRY and TIMETZ columns got other types than its own file has, and the greatest UHUGEINT became -1.
+- [duckdb-relation-loses-rows-after-a-peek](duckdb-relation-loses-rows-after-a-peek.md): After `fetchone()`, a relation of DuckDB 1.4 or 1.5 lacked its first 2,048 rows as a table of a call, or in `r.write` and `r.shuffle`.
 - [duckdb-variants-are-shredded-apart](duckdb-variants-are-shredded-apart.md): A DuckDB relation of over 122,880 rows was refused if its later variants had another shape than the first.
 - [duration-converted-by-hand-is-scaled-again](duration-converted-by-hand-is-scaled-again.md): `ms / 1000 = s` found no rows, because the quotient kept its unit and the other side was multiplied once more.
 - [durations-are-still-converted-twice](durations-are-still-converted-twice.md): `ns / s / 1000 / 1000 / 1000` gave 1e-9 where DuckDB gives 1, and `sum(ms) // count(*) // 1000` was written as milliseconds.
@@ -225,6 +229,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fuzz-fails-at-its-time-limit](fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [gateways-499-ends-a-job](gateways-499-ends-a-job.md): A gateway's status 425, 460 or 499 failed a job, or refused it if it met the first listing.
+- [gen-interrupted-before-its-first-file-is-refused](gen-interrupted-before-its-first-file-is-refused.md): A `gen` that ended before its first file, or between the removals of its marks, could never be finished, and one that was interrupted during a completion lost its marks.
 - [gen-succeeds-without-a-nodes-files](gen-succeeds-without-a-nodes-files.md): If a launcher's node lacked the shared mount, `gen` wrote that node's files into the empty mount point and exited with 0.
 - [gen-takes-other-files-for-its-own](gen-takes-other-files-for-its-own.md): If other tables had been copied over an interrupted `gen`'s, its repeat reported a million rows, and the table had 2,000.
 - [gen-without-a-worker-blocks-its-place](gen-without-a-worker-blocks-its-place.md): `gen --workers` that failed because the scheduler was down left marks, for which its retry was refused.
@@ -354,6 +359,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lossy-worker-found-too-late](lossy-worker-found-too-late.md): A worker on a lossy link was sometimes found only just before its job ended.
 - [lossy-worker-stalls-a-program](lossy-worker-stalls-a-program.md): A worker that lost half of its packets stalled a Python program until the end of its life.
 - [lossy-worker-taken-for-frozen](lossy-worker-taken-for-frozen.md): A worker that lost a fifth of its packets was now and then replaced as one that had "stopped running".
+- [lost-answer-commits-a-delta-append-twice](lost-answer-commits-a-delta-append-twice.md): With no `txn`, deltalake before 1.8 took its own commit for another writer's after a lost answer, and committed the files again.
 - [lost-answer-has-status-0](lost-answer-has-status-0.md): `status`, `verify` and `--dry-run` had status 0 when their answer could not be printed.
 - [lost-commit-entry-destroys-the-output](lost-commit-entry-destroys-the-output.md): A finished job whose log had lost its last entry destroyed its own output when its command was run again.
 - [lost-commit-entry-doubles-rows](lost-commit-entry-doubles-rows.md): If the store lost the entry that commits, the last round's rows were published twice.
@@ -412,6 +418,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [null-maps-of-an-extension-type-cannot-be-written](null-maps-of-an-extension-type-cannot-be-written.md): A Python program's write raised for a column of maps of UUIDs that were all NULL.
 - [null-member-changes-the-unit](null-member-changes-the-unit.md): A nested column that was all NULL in one file could make another file's timestamps unreadable.
 - [null-member-sets-others-at-odds](null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
+- [old-executable-ignores-the-run-id](old-executable-ignores-the-run-id.md): `lockstep run` started a Go program that was built with 0.1.0, which took another night's finished job for its own.
 - [old-legacy-timestamp-fails-a-query](old-legacy-timestamp-fails-a-query.md): `extract(year FROM ts)` failed on a timestamp before 1900 in Spark's legacy calendar, though 08eb69c1 had the right year.
 - [old-snapshot-blocks-every-iceberg-overwrite](old-snapshot-blocks-every-iceberg-overwrite.md): An overwrite of an Iceberg table from a path failed if an old snapshot's manifests had been removed.
 - [old-success-stands-over-a-new-output](old-success-stands-over-a-new-output.md): If a gateway answered the removal of `_SUCCESS` without passing it on, `--overwrite` swapped the files under the old one.
@@ -458,6 +465,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-drops-saved-rounds](overwrite-drops-saved-rounds.md): `--overwrite` threw its own saved rounds away if the store refused to return one log entry.
 - [overwrite-from-files-loses-what-only-the-table-says](overwrite-from-files-loses-what-only-the-table-says.md): An overwrite from files loses what only the table says.
 - [overwrite-from-live-files-blanks-the-partition](overwrite-from-live-files-blanks-the-partition.md): A Delta table that was overwritten from a dataset of its live files lost every value of its partition column.
+- [overwrite-from-memory-drops-a-commit](overwrite-from-memory-drops-a-commit.md): A caller read a table into memory and overwrote it from those rows, and another writer's commit in between was lost with no error.
 - [overwrite-from-own-files-drops-an-append](overwrite-from-own-files-drops-an-append.md): A job that read a list of a table's files and then overwrote the table removed the rows that another writer had committed meanwhile.
 - [overwrite-needs-permission-to-abort](overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
 - [overwrite-of-a-linked-copy-takes-the-original](overwrite-of-a-linked-copy-takes-the-original.md): A job in a directory of symbolic links to another output wrote its claim into that output, which then counted as failed.
@@ -541,6 +549,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [refusal-keeps-the-location](refusal-keeps-the-location.md): A job that was refused for its links kept the location.
 - [refusal-revives-a-void-claim](refusal-revives-a-void-claim.md): After a refusal, a void claim could hide a job, or let its files be removed under `_SUCCESS`.
 - [refused-after-saved-rounds](refused-after-saved-rounds.md): A job that had saved rounds could end as refused.
+- [refused-deploy-replaces-the-template](refused-deploy-replaces-the-template.md): A `deploy` that exited with 2 had already written its `--template` file.
 - [refused-gen-blocks-its-place](refused-gen-blocks-its-place.md): `gen --workers` that was refused left marks, which refused other commands in that place.
 - [refused-night-blocks-its-table](refused-night-blocks-its-table.md): A job that was refused after its claim left a folder for which every job on the table around it was refused.
 - [refused-overwrite-deletes-output](refused-overwrite-deletes-output.md): A command with `--overwrite` that was refused had already deleted the earlier output.
@@ -565,6 +574,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [replacements-lost-with-the-store](replacements-lost-with-the-store.md): A job that failed without its log reported no replacements.
 - [report-beside-the-inputs](report-beside-the-inputs.md): A join whose report or events lay in an input's directory could not be run again.
 - [report-empties-a-programs-input](report-empties-a-programs-input.md): If `--report` or `--events` named a file that a program reads, `lockstep run` destroyed or changed it, and the job committed a wrong count.
+- [report-empties-a-table-of-text](report-empties-a-table-of-text.md): A `--report` that named a file of a table of text emptied it, even in a dry run, and the query then succeeded without its rows.
 - [report-empties-an-input](report-empties-an-input.md): A `--report` that named an input emptied it.
 - [report-forgets-replacements-in-a-takeover](report-forgets-replacements-in-a-takeover.md): A report left out the deaths and replacements that a lost coordinator had not logged.
 - [report-inside-the-output](report-inside-the-output.md): A report that was asked for inside an output spoilt that output.
@@ -588,6 +598,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [resume-with-less-memory-dies-of-its-saved-build](resume-with-less-memory-dies-of-its-saved-build.md): A join that was begun with 4 GiB and is resumed with 256 MiB has its workers killed, though a new job of 256 MiB succeeds.
 - [resume-with-less-memory](resume-with-less-memory.md): A join that was resumed with less memory ran the round that was planned for more, and its workers were killed.
 - [resumed-copy-of-links-commits-links](resumed-copy-of-links-commits-links.md): A job that was resumed in a copy made by `cp -rs` published symbolic links to the original's staged files, which later went.
+- [retried-append-doubles-its-rows](retried-append-doubles-its-rows.md): A script with no `txn` was killed as its commit landed, and its scheduler's retry appended every row again.
+- [retried-txn-reads-a-stream-twice-and-commits-no-rows](retried-txn-reads-a-stream-twice-and-commits-no-rows.md): A call that ran the command twice read a DuckDB relation over a stream twice, and committed the second, empty reading under its `txn`.
 - [rewrite-needs-three-times-the-output](rewrite-needs-three-times-the-output.md): While a Python job's files were rewritten, its location held three times the output, where the documents asked for twice.
 - [rewrite-of-an-output-kills-workers](rewrite-of-an-output-kills-workers.md): A file of categories that had to become plain text was converted all at once, which killed three workers for their memory and failed the job.
 - [rewrite-of-an-output-outlasts-a-life](rewrite-of-an-output-outlasts-a-life.md): The files of all of a Python job's rounds were rewritten in a single round, so a long job failed after its last step and could not be resumed.
@@ -634,7 +646,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [shuffle-corrupts-matrix-column](shuffle-corrupts-matrix-column.md): A Python shuffle gave rows other rows' matrices.
 - [shuffle-rounds-decimals](shuffle-rounds-decimals.md): A rank with no rows made a Python shuffle round all ranks' decimals to floats.
 - [shuffle-scrambles-ordered-categories](shuffle-scrambles-ordered-categories.md): A Python shuffle put ordered categories in the order of the ranks.
+- [shuffle-separates-durations-within-a-microsecond](shuffle-separates-durations-within-a-microsecond.md): Durations that differ below a microsecond went to different ranks, so a join or a grouping in DuckDB was wrong on several workers.
 - [shuffle-separates-keys-that-round-alike](shuffle-separates-keys-that-round-alike.md): Two shuffled tables whose keys DuckDB equates only by rounding, such as `'7.4'` and 7, joined to fewer rows on four workers than on one.
+- [shuffle-separates-text-of-another-name](shuffle-separates-text-of-another-name.md): `'7.4'` against 7, or a time in text against a date, lacked matches in DuckDB unless both keys had one name.
 - [shuffle-splits-widened-keys](shuffle-splits-widened-keys.md): Keys that came out of a Python shuffle equal lay on two ranks.
 - [shuffle-still-separates-text-that-rounds](shuffle-still-separates-text-that-rounds.md): Text with an exponent, text too large for a float, and text that rounds to a short `float32` passed the check for keys that round alike, and a join of the two shuffles lacked rows.
 - [shutdown-of-the-submitter-stops-its-standby](shutdown-of-the-submitter-stops-its-standby.md): SIGTERM to the submitting command stops the job for its standbys too, which no document said.
@@ -643,6 +657,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [silent-platform-is-blamed-on-the-workers](silent-platform-is-blamed-on-the-workers.md): A job whose platform could not be reached said to check the workers' route to the coordinator.
 - [silent-store-outlasts-the-round-timeout](silent-store-outlasts-the-round-timeout.md): A job waited for a silent store for more than twice its `--round-timeout`.
 - [six-launches-at-the-quota-end-after-a-minute](six-launches-at-the-quota-end-after-a-minute.md): A job near its quota failed if a replacement could not reach the coordinator for a minute.
+- [slow-clock-hides-the-rollback-of-a-txn-in-iceberg-format-1](slow-clock-hides-the-rollback-of-a-txn-in-iceberg-format-1.md): A `txn` that was rolled back was called committed, if its machine's clock was behind the one before.
 - [slow-completion-in-an-emptied-location](slow-completion-in-an-emptied-location.md): A completion that was still running outlived the emptying of its location, and landed in the next job's output.
 - [slow-completion-lands-after-success](slow-completion-lands-after-success.md): A file that the store was slow to complete was taken for lost, and appeared under the `_SUCCESS` of its replacement.
 - [slow-job-is-restarted-again-and-again](slow-job-is-restarted-again-and-again.md): The rule for starved workers undid the work of a slow job that was moving, where new workers could not help.
@@ -697,6 +712,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [status-of-deleted-files](status-of-deleted-files.md): `status` said that a job had succeeded although its files were gone.
 - [status-passes-a-backup-of-two-nights](status-passes-a-backup-of-two-nights.md): `status` said "succeeded" of a location whose `_SUCCESS` stood over the files of two jobs.
 - [status-passes-two-nights-of-text-files](status-passes-two-nights-of-text-files.md): `status` said "succeeded" of a backup with two jobs' files under one `_SUCCESS`, if they were not Parquet.
+- [status-says-no-job-for-unreadable-aws-settings](status-says-no-job-for-unreadable-aws-settings.md): With a missing AWS profile or CA bundle, `status` exited with 2, which means that the location has no job.
 - [step-that-calls-goexit-hangs](step-that-calls-goexit-hangs.md): A step or a plan that called t.Fatal hung the job until its round timed out.
 - [step-that-prints-oomkilled-ends-its-job](step-that-prints-oomkilled-ends-its-job.md): Under `--launcher`, three preemptions failed a job whose step had just printed a line of data with that word.
 - [steps-log-line-is-a-kill-for-memory](steps-log-line-is-a-kill-for-memory.md): Under `--launcher`, a step that printed "Out of Memory" shortly before an unrelated death made that count as a kill for memory, and the third failed the job.
@@ -733,6 +749,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [telling-a-shuffles-keys-kills-workers](telling-a-shuffles-keys-kills-workers.md): A short outage of one worker got all workers of a shuffled right join killed for their memory, and so did each resume.
 - [telling-is-never-made-smaller](telling-is-never-made-smaller.md): A round that sent keys again for lost match flags had all of them, however long that took, and they grew while any bucket lacked some.
+- [temporary-file-excuses-a-stray-file](temporary-file-excuses-a-stray-file.md): Where SQLite's files came and went in a declared directory, a stray Parquet file that did so too was counted, with status 0.
 - [test-loses-its-port](test-loses-its-port.md): A test failed now and then because another process took the port that it had chosen.
 - [tests-that-were-loosened](tests-that-were-loosened.md): Several tests had been given easier work or an excuse after they failed, and one promise had gained an exception that no test of a whole job covered.
 - [text-with-a-named-zone-cannot-be-cast](text-with-a-named-zone-cannot-be-cast.md): A query failed on `'2024-01-02 10:00:00 CET'`, which DuckDB casts.
@@ -749,6 +766,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [truncated-duration-passes-for-converted](truncated-duration-passes-for-converted.md): `ms // 1000 * 1000 = s` compared milliseconds with seconds, and was not refused.
 - [truncated-mean-of-durations-passes-for-converted](truncated-mean-of-durations-passes-for-converted.md): `(a + b) // 2 // 1000 * 1000 < s` compared milliseconds with seconds, and lost rows.
 - [two-failures-a-minute-apart](two-failures-a-minute-apart.md): Two failures a minute apart failed a long transfer that was making progress.
+- [two-gens-at-once-mix-their-tables](two-gens-at-once-mix-their-tables.md): One of two `gen`s that began together exited with 0, and its table also had the other's files.
 - [two-iceberg-tables-share-a-txns-files](two-iceberg-tables-share-a-txns-files.md): Two Iceberg tables in one directory got the same files for the same txn, so dropping one destroyed the other's rows.
 - [two-jobs-fail-after-a-refusal](two-jobs-fail-after-a-refusal.md): A refused job that went on, and the job that it had given way to, could both fail after the old output had been removed.
 - [two-ranks-without-a-way-wait-for-each-other](two-ranks-without-a-way-wait-for-each-other.md): On a small grid with absent ranks, two live ranks had no way to each other, and each waited for the other for ever.
@@ -770,10 +788,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [upstream-working-files-cost-a-program-its-rounds](upstream-working-files-cost-a-program-its-rounds.md): A Python program that read a finished output failed, and could not be resumed, after a killed `verify` or a failed `--overwrite` there.
 - [usurped-job-goes-back](usurped-job-goes-back.md): A job that had lost its location took its missing checkpoints for damage, and ran its saved rounds again.
 - [uuid-of-a-relation-is-refused-beside-text](uuid-of-a-relation-is-refused-beside-text.md): Once a DuckDB relation kept its UUIDs, they could no longer be joined with text, or committed to a table's string column.
+- [uuids-of-an-answer-match-nothing](uuids-of-an-answer-match-nothing.md): As the next call's table, an `Answer` had BLOBs for its UUIDs, so a filter or a join by their text found nothing.
 - [vacuum-during-a-commit](vacuum-during-a-commit.md): If a vacuum removed a job's file between the reading of its footer and the commit, the call succeeded and the table could not be read.
 - [vacuumed-table-is-refused](vacuumed-table-is-refused.md): Once a vacuum had removed a dead file that Lockstep wrote, Lockstep refused to read the table.
 - [variable-of-a-python-wrapper-gets-the-old-answer](variable-of-a-python-wrapper-gets-the-old-answer.md): If `LOCKSTEP_PYTHON` was a script that exports a variable, a job was reported as finished after that variable had changed.
 - [verify-calls-a-right-geometry-wrong](verify-calls-a-right-geometry-wrong.md): `verify --rows-only` called another engine's right output wrong if it had a column of geometries.
+- [verify-calls-a-right-output-wrong-beside-an-unfinished-gen](verify-calls-a-right-output-wrong-beside-an-unfinished-gen.md): It took the files that were there for the table, and called a right output wrong.
 - [verify-calls-a-uuid-and-text-join-wrong](verify-calls-a-uuid-and-text-join-wrong.md): `verify` said that the right output of a join of UUIDs with text was wrong, where the manual says that it refuses such a key.
 - [verify-calls-a-wider-type-wrong](verify-calls-a-wider-type-wrong.md): `verify` called an earlier version's exact output wrong, for a type that only a file without values had asked for.
 - [verify-calls-an-output-wrong-on-a-full-disk](verify-calls-an-output-wrong-on-a-full-disk.md): verify ended with status 1, which calls the output wrong, when its report could not be created.
@@ -801,6 +821,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [worker-overwrites-an-earlier-output](worker-overwrites-an-earlier-output.md): A worker of the stack could replace a committed file of any earlier job below the output prefix.
 - [worker-with-more-to-compute-is-replaced](worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.
 - [workers-may-not-list-parts-under-kms](workers-may-not-list-parts-under-kms.md): Under the template's policies and KMS, a late hedge of a spilled part cost a worker, and many of them failed the job with 403.
+- [workers-of-a-lost-gen-add-files-to-the-next-gens-table](workers-of-a-lost-gen-add-files-to-the-next-gens-table.md): Workers that outlived their command published their files into the tables that another `gen` had finished there.
 - [workers-of-another-user-cost-the-old-output](workers-of-another-user-cost-the-old-output.md): In a directory, `--overwrite` removed the earlier output and only then found that it could not publish the files of workers that ran as another user.
 - [workers-replaced-together-keep-their-rows](workers-replaced-together-keep-their-rows.md): `leftover-all-workers-killed-late-inner-join-on-the-grid` failed now and then with an exact output, because no rank had left its rows.
 - [workers-that-nobody-can-tell-of](workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.

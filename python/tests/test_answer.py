@@ -16,6 +16,7 @@ from pathlib import Path
 
 import duckdb
 import pyarrow as pa
+import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
 from pyarrow.fs import FileSelector
@@ -263,3 +264,21 @@ def test_a_killed_python_leaves_nothing(temporary):
             return
         time.sleep(0.01)
     pytest.fail(f"{place} is left")
+
+
+@pytest.mark.parametrize("others", ["", ", INTERVAL 3 DAY AS i", ", 1::VARIANT AS v", ", '12:00:00+00'::TIMETZ AS z"])
+def test_an_answer_has_its_types_as_the_next_calls_table(others):
+    key = "6f1e2d3c-4b5a-4697-8877-665544332211"
+    duckdb.sql(f"COPY (SELECT '{key}'::UUID AS id, [id] AS ids, '{{}}'::JSON AS j {others}) TO 't.parquet'")
+    answer = lockstep.sql("FROM t", tables={"t": "t.parquet"})
+    again = lockstep.sql(f"FROM a WHERE id = '{key}'", tables={"a": answer}, out="again")
+    described = [duckdb.sql(f"FROM '{file}'").types for file in ("t.parquet", *again.files())]
+    assert (again.rows, described[1]) == (1, described[0])
+    assert (answer.df()["id"][0], list(answer.df()["ids"][0]), answer.pl()["id"][0]) == (key, [key], key)
+    for table in again.dataset(), again.dataset().to_table(), pyarrow.dataset.dataset("t.parquet"):
+        assert lockstep.sql(f"SELECT j FROM a WHERE id = '{key}'", tables={"a": table}).rows == 1
+
+
+def test_an_answer_may_have_a_name_that_a_dataset_reserves():
+    table = pa.table({"__filename": ["a"], "__fragment_index": [7]})
+    assert lockstep.sql("FROM t", tables={"t": table}).arrow().to_pylist() == table.to_pylist()

@@ -158,8 +158,9 @@ def test_polars_reads_deltas_partitions_on_s3(start_s3):
 
 @both
 def test_modes(lake):
-    table = lake.create(NIGHTS.schema, ["night", "lane"])
+    lake.create(NIGHTS.schema, ["night", "lane"])
     lake.append(NIGHTS)
+    table = lake.load()
     later = "SELECT k + {} AS K, night, lane FROM rows WHERE k IN ({})"
     for commits, (mode, query, left) in enumerate(
         [
@@ -217,7 +218,7 @@ def write_as_spark_in_tokyo():
 @pytest.mark.parametrize("mode", ["replace-partitions", "overwrite"])
 def test_a_partition_that_spark_reads_in_its_own_zone_keeps_its_spelling(mode):
     rows = write_as_spark_in_tokyo()
-    for table in "delta", rows:
+    for table in in_utc(), rows:
         lockstep.sql("SELECT * FROM t", tables={"t": table}, out="delta", mode=mode, workers=1, no_namespaces=True)
         assert by_k(Delta().read()) == by_k(rows)
     logs = (Path(f"delta/_delta_log/{version:020}.json").read_text().splitlines() for version in (1, 2, 3))
@@ -231,16 +232,21 @@ def test_a_partition_with_and_without_a_zone_is_not_merged(mode):
     later = pa.table({"k": [2], "t": [10**6]}, rows.schema)
     lockstep.sql("SELECT * FROM t", tables={"t": pa.concat_tables([rows, later])}, mode="append", **how)
     with pytest.raises(lockstep.Refused, match="both with and without a zone"):
-        lockstep.sql("SELECT * FROM t", tables={"t": "delta"}, mode=mode, **how)
+        lockstep.sql("SELECT * FROM t", tables={"t": in_utc()}, mode=mode, **how)
     assert Delta().version() == 2
-    assert lockstep.sql("SELECT * FROM t WHERE k = 2", tables={"t": "delta"}, mode=mode, **how).rows == 1
+    assert lockstep.sql("SELECT * FROM t WHERE k = 2", tables={"t": in_utc()}, mode=mode, **how).rows == 1
 
 
-def test_a_partition_that_the_log_spells_without_a_zone_is_in_utc_as_for_deltalake():
-    """A limit that docs/python.md states: the log does not say that Spark meant midnight in Tokyo."""
+def in_utc():
+    return DeltaTable("delta", storage_options={"lockstep.partition_zone": "UTC"})
+
+
+def test_a_partition_that_the_log_spells_without_a_zone_is_refused_until_the_zone_is_given():
     write_as_spark_in_tokyo()
     query = "SELECT * FROM d WHERE t = TIMESTAMPTZ '1970-01-01 00:00:00+00'"
-    found = lockstep.sql(query, tables={"d": "delta"}, out="out", workers=1, no_namespaces=True).dataset().to_table()
+    with pytest.raises(lockstep.Refused, match="does not say in which time zone"):
+        lockstep.sql(query, tables={"d": "delta"}, out="out", workers=1, no_namespaces=True)
+    found = lockstep.sql(query, tables={"d": in_utc()}, out="out", workers=1, no_namespaces=True).dataset().to_table()
     assert len(found) == 1 and by_k(found) == by_k(Delta().read())
 
 

@@ -22,9 +22,9 @@ ROWS = pa.table({"k": [1], "night": ["a"]})
     ],
 )
 def test_the_least_release(lake, library, too_old, least, mode, monkeypatch):
-    table = lake.create(ROWS.schema, ["night"])
+    lake.create(ROWS.schema, ["night"])
     lake.append(ROWS)
-    job = {"tables": {"t": ROWS}, "out": table, "mode": mode} if mode else {"tables": {"t": lake.load()}, "out": "out"}
+    job = {"tables": {"t": ROWS}, "out": lake.load(), "mode": mode} if mode else {"tables": {"t": lake.load()}, "out": "out"}
     monkeypatch.setattr(f"{library}.__version__", too_old)
     with pytest.raises(lockstep.Refused, match=f"needs {library} {least} or later"):
         lockstep.sql("SELECT * FROM t", workers=1, no_namespaces=True, **job)

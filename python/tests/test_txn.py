@@ -83,12 +83,6 @@ def test_a_txn_is_remembered_after_its_rows_and_its_history_have_gone(lake):
     assert (again.rows, again.report["already_committed"], held(lake)) == (100, True, [0])
 
 
-def test_without_a_txn_each_call_commits(lake):
-    call(lake, txn=None)
-    call(lake, txn=None)
-    assert held(lake) == sorted(2 * ONCE)
-
-
 def test_a_finished_job_is_not_run_again(lake, uncommitted):
     assert sorted(call(lake).files()) == uncommitted and held(lake) == ONCE
 
@@ -102,6 +96,17 @@ def test_files_are_made_again_if_a_vacuum(lake, uncommitted, vacuum):
 def test_files_of_other_inputs_are_not_committed(lake, uncommitted):
     pq.write_table(ROWS[:3], "keys.parquet")
     call(lake, left=Path().glob("keys.parquet"))
+    assert held(lake) == [0, 1, 2]
+
+
+def test_any_stream_of_rows_is_read_once_though_the_command_runs_twice(lake, uncommitted):
+    class Stream:
+        rows = ROWS[:3].to_reader()
+
+        def __arrow_c_stream__(self, requested_schema=None):
+            return pa.table(self.rows).__arrow_c_stream__(requested_schema)
+
+    call(lake, left=Stream(), mode="overwrite")
     assert held(lake) == [0, 1, 2]
 
 
@@ -120,11 +125,18 @@ def test_a_second_caller_comes_first(lake, at_the_commit, mode):
     assert (held(lake), lake.commits()) == ([-1, *ONCE], 2)
 
 
-@pytest.mark.parametrize(("mode", "others"), [("append", [-1]), ("overwrite", []), ("replace-partitions", [])])
-def test_another_writer_comes_first(lake, at_the_commit, mode, others):
+@pytest.mark.parametrize("mode", ["append", "overwrite", "replace-partitions"])
+def test_another_writer_comes_first(lake, at_the_commit, mode):
     at_the_commit(lambda commit: (lake.append(OTHER), commit()))
+    if mode == "append":
+        call(lake)
+        assert held(lake) == [-1, *ONCE]
+        return
+    with pytest.raises(lockstep.Failed, match="load it again"):
+        call(lake, mode=mode)
+    assert held(lake) == [-1]
     call(lake, mode=mode)
-    assert held(lake) == others + ONCE
+    assert held(lake) == ONCE
 
 
 def test_callers_that_take_the_job_from_each_other_all_return(lake):
@@ -227,11 +239,10 @@ def test_a_table_that_was_created_anew_has_changed(keys):
 
 
 @pytest.mark.parametrize("pattern", ["*/monday.parquet", "{site,other}/*.parquet", "[r-t]it?"])
-def test_a_glob_beside_a_table_does_not_read_it(lake, at_the_commit, pattern):
+def test_a_glob_beside_a_table_does_not_read_it(lake, pattern):
     lake.append(OTHER)
     os.mkdir("site")
     pq.write_table(ROWS, "site/monday.parquet")
-    at_the_commit(lambda commit: (lake.append(OTHER), commit()))
     call(lake, left=pattern, mode="overwrite")
     assert held(lake) == ONCE
 

@@ -7,9 +7,9 @@ import json
 import os
 import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, closing, nullcontext
 from dataclasses import dataclass, field
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 from types import MappingProxyType
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Union, get_args, overload
@@ -18,7 +18,7 @@ from lockstep import _command
 from lockstep._client import _inputs
 from lockstep._client._answer import Answer
 from lockstep._client._inputs import Table
-from lockstep._client._staging import ReadPipe, Stage
+from lockstep._client._staging import InMemory, Once, Stage
 from lockstep._errors import Error, Failed, Refused, Wrong
 from lockstep._formats._target import Mode
 from lockstep._store import _buckets, _urls
@@ -118,7 +118,8 @@ def join(
     Ctrl-C, the same call resumes the job. If it had finished, the same call returns its result.
 
     If `out` is a Delta or an Iceberg table, the rows are one commit to it, in a `mode` that is "append" unless you say
-    otherwise. A `txn`, such as a night's date, is committed only once. Without one, each call is a new job and a new commit.
+    otherwise. A `txn`, such as a night's date, is committed only once. Without one, each call is a new job and a new commit,
+    but one that would append the same rows from the same inputs again is refused.
     """
     flags.update(how=how, left_columns=left_columns, right_columns=right_columns, workers=workers, overwrite=overwrite)
     flags.update(left_where=left_where, right_where=right_where, partition_by=partition_by)
@@ -128,8 +129,8 @@ def join(
     if txn is not None:
         left, right, on, *values = _repeatable([left, right, on, *flags.values()])
         flags = dict(zip(flags, values, strict=True))
-    once = cache(Path.read_bytes)
-    return _deliver(out, mode, txn, flags, lambda job, observe: _run("join", left, right, on, progress, job, observe, once))
+    with closing(Once()) if txn else nullcontext() as once:
+        return _deliver(out, mode, txn, flags, lambda job, observe: _run("join", left, right, on, progress, job, observe, once))
 
 
 @overload
@@ -168,11 +169,13 @@ def sql(  # type: ignore[misc]
             raise Refused("mode, txn, partition_by and standbys are for an output that stays: give out")
         with _temporary_location(flags) as url:
             result = _commit(url, flags, lambda job: _run_sql(query, tables, progress, job))
-            return Answer(result.rows, result.report, result.dataset().to_table())
+            from lockstep._formats import _result_dataset
+
+            return Answer(result.rows, result.report, *_result_dataset.in_memory(result.dataset(), result.files()))
     if txn is not None:
         tables, flags = (dict(zip(given, _repeatable(given.values()), strict=True)) for given in (tables, flags))
-    once = cache(Path.read_bytes)
-    return _deliver(out, mode, txn, flags, lambda job, observe: _run_sql(query, tables, progress, job, observe, once))
+    with closing(Once()) if txn else nullcontext() as once:
+        return _deliver(out, mode, txn, flags, lambda job, observe: _run_sql(query, tables, progress, job, observe, once))
 
 
 def run(
@@ -204,12 +207,10 @@ def _temporary_location(flags: Mapping[str, Flag]) -> AbstractContextManager[str
 
 
 def _repeatable(arguments: Collection[Any]) -> list[Any]:
-    """Reads the iterators among them. The command runs twice if an earlier call with the same txn has left another job."""
-    import pyarrow
-
-    iterators = {id(one): one for one in arguments if isinstance(one, Iterator)}
-    read = {key: pyarrow.table(one) if hasattr(one, "__arrow_c_stream__") else list(one) for key, one in iterators.items()}
-    return [read.get(id(one)) or one for one in arguments]  # One that was used up is refused for that.
+    """Reads the iterators among them, but for streams of rows. The command runs twice if its txn has left another job."""
+    iterators = {id(one): one for one in arguments if isinstance(one, Iterator) and not isinstance(one, InMemory)}
+    read = {key: list(one) for key, one in iterators.items()}
+    return [read.get(id(one), one) for one in arguments]
 
 
 def _ignore(table: Table, argument: Callable[[], str]) -> str:
@@ -228,7 +229,11 @@ def _deliver(
         return _commit(out, flags, lambda job: command(job, _ignore))
     if txn is not None:  # It names the run, which matters if an input has no ETag.
         flags = flags | {"run_id": flags.get("run_id") or txn[:LONGEST_RUN_ID]}
-    report = write.run(lambda at, into: _commit(at, flags | {"into": into}, lambda job: command(job, write.note_input)).report)
+
+    def job(location: str, into: str) -> dict[str, Any]:
+        return _commit(location, flags | {"into": into}, lambda job: command(job, write.note_input)).report
+
+    report = write.run(job, flags.get("run_id"))
     return _Commit(write.target.root, report["rows_out"], report, write)
 
 
@@ -339,13 +344,13 @@ def _run(
     progress: bool,
     flags: dict[str, Flag],
     observe: Observer = _ignore,
-    read_pipe: ReadPipe = Path.read_bytes,
+    once: Once | None = None,
 ) -> _command.Outcome:
     given = _command.given_now(_text(flags["out"]))
     keys = [a if a == b else f"{a}={b}" for a, b in on.items()] if isinstance(on, Mapping) else on
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         is_read_here = verb == "verify" and not flags.get("workers")  # The output may then be read-only.
-        stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]), read_pipe)
+        stage = Stage(Path(scratch, "staged"), None if is_read_here else _text(flags["out"]), once)
         inputs: dict[str, str] = {}
         for side, table in ("left", left), ("right", right):
             inputs[side] = observe(table, partial(_inputs.argument, stage.take(table), Path(scratch, side)))
@@ -361,14 +366,14 @@ def _run_sql(
     progress: bool,
     flags: dict[str, Flag],
     observe: Observer = _ignore,
-    read_pipe: ReadPipe = Path.read_bytes,
+    once: Once | None = None,
 ) -> _command.Outcome:
     given = _command.given_now(_text(flags["out"]))
     with tempfile.TemporaryDirectory(prefix="lockstep-") as scratch:
         file = Path(scratch, "query.sql")  # A command line has no room for a long one.
         file.write_bytes(query.encode(errors="surrogatepass"))
         arguments, inputs = _spell_all(flags | {"file": file}), []
-        stage = Stage(Path(scratch, "staged"), _text(flags["out"]), read_pipe)
+        stage = Stage(Path(scratch, "staged"), _text(flags["out"]), once)
         for number, (name, table) in enumerate(tables.items()):
             if "=" in name:
                 raise Refused(f"a table's name cannot have an = in it, as {name!r} has")

@@ -11,6 +11,12 @@ import pyarrow as pa
 UNNAMED_INDEX = "__index_level_0__"
 
 
+def from_the_start(value: Any) -> Any:
+    """Before DuckDB 2, a relation's stream would go on after the rows that have been fetched. Other tables stay as they are."""
+    is_relation = isinstance(value, getattr(sys.modules.get("duckdb"), "DuckDBPyRelation", ()))
+    return value.select("*") if is_relation else value
+
+
 def as_table(value: Any, to_shuffle: bool = False) -> pa.Table:
     """Is `pyarrow.table`, but evenly spaced labels of rows are a column like any others, if they have a name.
 
@@ -19,7 +25,7 @@ def as_table(value: Any, to_shuffle: bool = False) -> pa.Table:
     polars = sys.modules.get("polars")
     if polars and hasattr(polars, "DataFrame") and isinstance(value, polars.DataFrame) and polars.Object in value.dtypes:
         raise TypeError("a Polars column of type Object cannot be made a table: Arrow would get the objects' addresses")
-    table = value if isinstance(value, pa.Table) else pa.table(value)
+    table = value if isinstance(value, pa.Table) else pa.table(from_the_start(value))
     described = table.schema.pandas_metadata or {}
     levels = described.get("index_columns", [])
     if all(isinstance(level, str) for level in levels):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import html
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
@@ -22,6 +23,8 @@ class Answer:
     #: What `--report` writes.
     report: dict[str, Any] = field(compare=False)
     _table: pyarrow.Table
+    #: Its Parquet files, if they have a type that Arrow lacks, such as INTERVAL. Another call then reads those.
+    _files: Sequence[bytes] = field(default=(), compare=False)
 
     def arrow(self) -> pyarrow.Table:
         return self._table
@@ -31,7 +34,7 @@ class Answer:
         import pandas  # type: ignore[import-untyped, import-not-found, unused-ignore]
         import pyarrow
 
-        frame = self._table.to_pandas(integer_object_nulls=True)
+        frame = self._for_frames().to_pandas(integer_object_nulls=True)
         for place, column in enumerate(self._table.columns):
             if pyarrow.types.is_integer(column.type) and column.null_count:
                 nullable = str(column.type).replace("int", "Int").replace("u", "U")
@@ -42,7 +45,20 @@ class Answer:
         """Returns a Polars DataFrame."""
         import polars
 
-        return polars.from_arrow(self._table)
+        return polars.from_arrow(self._for_frames())
+
+    def _for_frames(self) -> pyarrow.Table:
+        """Frames have no type for UUIDs or JSON, so they get their text."""
+        import pyarrow
+
+        from lockstep._arrow import _layouts
+
+        def as_text(values: pyarrow.Array, _: object) -> pyarrow.Array | None:
+            if isinstance(values.type, pyarrow.UuidType):
+                return pyarrow.array([None if one is None else str(one) for one in values.to_pylist()], pyarrow.string())
+            return values.storage if isinstance(values.type, pyarrow.JsonType) else None
+
+        return _layouts.rewrite_table(self._table, as_text)
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         """Lets it be a table of another query, or of another library."""

@@ -1,6 +1,7 @@
 """What a job has read of the table whose rows it replaces: see journal/overwrite-from-the-table-itself.md.
 
 The job may take those rows only from the table itself, and may replace only the version that it read.
+Rows in memory may be the table's too, so whatever its inputs, it replaces only rows that the caller's object had.
 The table's files are refused as an input. They name no version, and lack what only the table's log says:
 deleted rows, partition values, defaults and renamed columns.
 """
@@ -8,13 +9,14 @@ deleted rows, partition values, defaults and renamed columns.
 from __future__ import annotations
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from lockstep._client import _inputs
 from lockstep._client._input_files import Named
 from lockstep._errors import Failed, Refused
 from lockstep._formats._in_memory import Rows
-from lockstep._formats._target import Target
+from lockstep._formats._output_files import Written
+from lockstep._formats._target import Mode, Target
 from lockstep._store._urls import canonical
 
 # Tables leave such folders to their users. One with "=" is a partition's.
@@ -52,10 +54,10 @@ class Reading:
                 "Keep other inputs outside its directory. To remake it from files that it has imported, empty it first"
             )
 
-    def check_unchanged(self) -> None:
-        """Raises if replacing the target's present version would undo a commit that the job has not seen."""
-        if self._versions - {self._target.version()}:
-            raise Failed(f"{self._target.name} has changed since the job read it, and that change would be lost: load it again")
+    def check_unchanged(self, files: Sequence[Written], mode: Mode) -> None:
+        """Raises if committing the files to the target's present version would undo a commit that the caller has not seen."""
+        if mode != "append" and (self._versions - {self._target.version()} or self._target.has_changed(files, mode)):
+            raise Failed(f"{self._target.name} has changed since it was loaded, and that change would be lost: load it again")
 
     @property
     def has_its_rows(self) -> bool:

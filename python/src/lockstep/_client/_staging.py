@@ -6,11 +6,13 @@ A file is named after its bytes, and these depend only on the rows. So the same 
 from __future__ import annotations
 
 import hashlib
+import os
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import cache, partial
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from tempfile import TemporaryDirectory, TemporaryFile
 from typing import Protocol, TypeVar, runtime_checkable
 
 from lockstep._errors import Refused
@@ -21,9 +23,6 @@ T = TypeVar("T")
 ROWS_IN_A_FILE = 1 << 18
 FILES_AT_ONCE = 8
 
-# A pipe can be read only once, so a call that may run the command twice gives one that remembers.
-ReadPipe = Callable[[Path], bytes]
-
 
 @runtime_checkable
 class InMemory(Protocol):
@@ -32,13 +31,38 @@ class InMemory(Protocol):
     def __arrow_c_stream__(self) -> object: ...
 
 
+class Once:
+    """Keeps what can be read only once, such as a pipe or a stream of rows, for a call that may run the command again."""
+
+    def __init__(self) -> None:
+        self.read_pipe = cache(Path.read_bytes)
+        # It has no name, so it ends with this process, however that ends.
+        self._files = TemporaryFile()  # noqa: SIM115
+        # By id. The table is held, or another could get its id. Each of its files has a name, an offset and a size.
+        self._tables: dict[int, tuple[InMemory, list[tuple[str, int, int]]]] = {}
+
+    def close(self) -> None:
+        self._files.close()
+
+    def write(self, table: InMemory, directory: Path, first_time: Callable[[InMemory], list[str]]) -> list[str]:
+        """Puts a table's files in a directory, and returns their names."""
+        if id(table) in self._tables:
+            for name, offset, size in self._tables[id(table)][1]:
+                self._files.seek(offset)
+                (directory / name).write_bytes(self._files.read(size))
+        else:
+            names, end = first_time(table), partial(self._files.seek, 0, os.SEEK_END)
+            self._tables[id(table)] = table, [(name, end(), self._files.write((directory / name).read_bytes())) for name in names]
+        return [name for name, _, _ in self._tables[id(table)][1]]
+
+
 @dataclass
 class Stage:
-    """The tables of one call. The command moves their files into `out`. With none, it reads them where they are."""
+    """The tables of one run of the command. The command moves their files into `out`. With none, it reads them where they are."""
 
     directory: Path
     out: str | None
-    read_pipe: ReadPipe = Path.read_bytes
+    once: Once | None = None
     # By id, since a reader that is given twice can be read only once. The table is held, or another could get its id.
     _written: dict[int, tuple[InMemory, list[str]]] = field(default_factory=dict)
     _piped: dict[str, Path] = field(default_factory=dict)
@@ -48,14 +72,15 @@ class Stage:
         if isinstance(table, str) and table.startswith("@") and Path(table[1:]).is_fifo():
             if table not in self._piped:
                 self._piped[table] = self.directory.with_name(f"piped-{len(self._piped)}")
-                self._piped[table].write_bytes(self.read_pipe(Path(table[1:])))
+                self._piped[table].write_bytes((self.once.read_pipe if self.once else Path.read_bytes)(Path(table[1:])))
             return f"@{self._piped[table]}"
         if not isinstance(table, InMemory):
             return table
         place = self.directory if self.out is None else _urls.url(self.out) + "/_lockstep/tables"
         if id(table) not in self._written:
             self.directory.mkdir(exist_ok=True)
-            self._written[id(table)] = table, self._write(table)
+            names = self.once.write(table, self.directory, self._write) if self.once else self._write(table)
+            self._written[id(table)] = table, names
         return [f"{place}/{name}" for name in self._written[id(table)][1]]
 
     def arguments(self) -> list[str]:

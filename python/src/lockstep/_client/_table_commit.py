@@ -2,6 +2,7 @@
 
 The job is an ordinary one, whose location is a directory inside the table. No reader of the table sees its files until
 one commit names them all. That commit also records the txn, and holds only if the table has not recorded it meanwhile.
+Without a txn it records what the job was, by which a retry is known.
 Nothing here ever removes a file: a job that cannot be used is left to the table's vacuum, and the next directory is taken.
 """
 
@@ -11,9 +12,9 @@ import hashlib
 import json
 import os
 import random
+import secrets
 import tempfile
 import time
-import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import asdict
@@ -26,7 +27,7 @@ from lockstep._client._overwrite import Reading
 from lockstep._errors import Error, Failed, Refused, unreadable
 from lockstep._formats import _libraries, _output_files
 from lockstep._formats._output_files import Written
-from lockstep._formats._target import Conflict, Mode, Shape, Target
+from lockstep._formats._target import Call, Conflict, Mode, Shape, Target
 from lockstep._store import _files, _urls
 
 # Each try that fails is another writer's commit.
@@ -71,9 +72,13 @@ class Write:
         self.target, self._mode, self._txn = target, mode, txn
         self._reading = Reading(target)
         self._failures: tuple[type[Exception], ...] = (Error, Conflict, *target.errors)
-        name = uuid.uuid4().hex if txn is None else txn
-        self._prefix = _prefix(target, f"{target.identity}\n{name}")
-        self._old_prefix = _prefix(target, name)  # Release 08eb69c1 put the txn's files there.
+        self._number = secrets.randbits(63)  # Delta's record is a signed integer.
+        self._prefix = self._prefix_of(txn or self._number)
+        self._old_prefix = _prefix(target, txn) if txn else self._prefix  # Release 08eb69c1 put the txn's files there.
+
+    def _prefix_of(self, name: str | int) -> str:
+        """Is given a txn or the number of a call. No txn has a tab."""
+        return _prefix(self.target, self.target.identity + ("\n" if isinstance(name, str) else "\t") + str(name))
 
     def note_input(self, table: object, argument: Callable[[], str]) -> str:
         return argument() if self._mode == "append" else self._reading.note(table, argument)
@@ -105,7 +110,7 @@ class Write:
         with _described(shape) as into:
             return job(location, into)
 
-    def run(self, job: Callable[[str, str], dict[str, Any]]) -> dict[str, Any]:
+    def run(self, job: Callable[[str, str], dict[str, Any]], run_id: object) -> dict[str, Any]:
         """Runs a job on a location and a file for --into, unless the txn is committed. Returns a report."""
         with self._before_the_job():
             self.target.refresh()
@@ -115,15 +120,19 @@ class Write:
                 return earlier
             shape = self.target.shape(self._mode)
             self._check_not_forgotten()
+            self._reading.check_unchanged([], self._mode)
             *used, fresh = self._locations()
+        report: dict[str, Any] = {}
+        record: str | Call | None = None
         try:
             with _described(shape) as into:
                 report, files = self._finish(lambda location: _see_through(job, location, into), used[-1:], fresh, shape)
-            return self._commit(files, shape) or report
+            record = self._txn or Call(_hash(f"{report['digest']} {self._mode} {run_id}"), self._number)
+            return self._commit(files, shape, record) or report
         except _Vacuumed:
             raise
         except self._failures as error:
-            return self._after(error)
+            return self._after(error, record) or report
 
     @contextmanager
     def _before_the_job(self) -> Iterator[None]:
@@ -134,18 +143,36 @@ class Write:
         except self.target.errors as error:
             raise unreadable(f"cannot load {self.target.name}", error) from error
 
-    def _after(self, error: Exception) -> dict[str, Any]:
-        """Raises, unless the txn is committed all the same: an answer was lost, or another caller has made the commit."""
+    def _after(self, error: Exception, record: str | Call | None) -> dict[str, Any] | None:
+        """Raises, unless the commit is made all the same: an answer was lost, or another caller has committed the txn."""
         try:
             self.target.refresh()
             if earlier := self._earlier():
                 return earlier
+            if self._has_committed(record):
+                self.target.show()
+                return None
         except self._failures:
             pass
         if isinstance(error, Error):
             raise error
-        advice = "look at the table before you call again" if self._txn is None else "the same call makes sure"
+        advice = "the same call makes sure" if self._txn or self._mode == "append" else "look at the table before you call again"
         raise Failed(f"the commit to {self.target.name} may not have been made, and {advice}: {error}") from error
+
+    def _has_committed(self, record: str | Call | None) -> bool:
+        return isinstance(record, Call) and self.target.last_call(record.job) == record.number
+
+    def _check_no_retry(self, call: Call) -> None:
+        """Refuses to append rows that the same job has appended, unless those are known to be gone."""
+        if (earlier := self.target.last_call(call.job)) is None or not (live := self.target.files()):
+            return
+        prefix = self._prefix_of(earlier)
+        if any(url.startswith(prefix) for url in live) or self.target.may_have_moved_rows(call.job):
+            raise Refused(
+                f"an earlier call with the same arguments and inputs has appended these rows to {self.target.name}, so this one "
+                "has committed nothing. If it is a retry, the work is done. To append them again, give a new txn. "
+                "A retry that gives the txn of its first try just returns"
+            )
 
     def _earlier(self) -> dict[str, Any] | None:
         if self._txn is None or (rows := self.target.rows_of(self._txn)) is None:
@@ -194,23 +221,25 @@ class Write:
             fresh = self._locations()[-1]
         raise Failed(f"other callers with this txn came first {LOCATION_TRIES} times, so nothing was committed")
 
-    def _commit(self, files: Sequence[Written], shape: Shape) -> dict[str, Any] | None:
+    def _commit(self, files: Sequence[Written], shape: Shape, record: str | Call) -> dict[str, Any] | None:
         """Returns a report if another call has made the commit."""
         target, urls = self.target, [file.url for file in files]
         for tries in range(COMMIT_TRIES):
             target.refresh()
             if earlier := self._earlier():
                 return earlier
-            if tries and self._txn is None and self._live_files():  # The commit was sent twice, and came before itself.
+            if self._has_committed(record):  # The commit was sent twice, and came before itself.
                 break
+            if files and self._mode == "append" and isinstance(record, Call):
+                self._check_no_retry(record)
             if target.shape(self._mode) != shape:
                 raise Failed(f"the columns or partitions of {target.name} changed during the job, so nothing was committed")
-            self._reading.check_unchanged()
+            self._reading.check_unchanged(files, self._mode)
             if missing := self._missing(urls):
                 raise Failed(f"{min(missing)} is gone, as after a vacuum, so nothing was committed: call again")
             before = target.version()
             try:
-                target.commit(files, self._mode, self._txn, self._reading.has_its_rows)
+                target.commit(files, self._mode, record, self._reading.has_its_rows)
                 break
             except Conflict:
                 time.sleep(random.uniform(0, min(0.01 * 2**tries, LONGEST_PAUSE_SECONDS)))
@@ -236,7 +265,11 @@ class Write:
 
 def _prefix(target: Target, key: str) -> str:
     """Returns a location without its number. The command knows such names, and never overwrites them."""
-    return f"{target.root}/lockstep-{hashlib.sha256(key.encode()).hexdigest()[:32]}-"
+    return f"{target.root}/lockstep-{_hash(key)}-"
+
+
+def _hash(key: str) -> str:
+    return hashlib.sha256(key.encode(errors="surrogatepass")).hexdigest()[:32]
 
 
 def _see_through(job: Callable[[str, str], dict[str, Any]], location: str, into: str) -> dict[str, Any]:

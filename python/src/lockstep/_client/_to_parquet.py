@@ -17,6 +17,7 @@ import pyarrow.parquet as pq
 from pyarrow.pandas_compat import get_logical_type
 
 from lockstep._arrow import _columns, _frames, _layouts
+from lockstep._client._answer import Answer
 from lockstep._errors import Refused
 from lockstep._formats import _libraries
 
@@ -40,7 +41,10 @@ DUCKDB_GROUP = 122_880  # rows, as in its own files. It makes one page of each c
 def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     """Yields pieces of `size` rows. They may need the directory `scratch` until they are written."""
     notes: dict[str, str] = {}
+    if isinstance(table, Answer) and table._files:
+        return (partial(_write_bytes, file) for file in table._files)
     if _libraries.is_a(table, "duckdb", "DuckDBPyRelation"):
+        table = _frames.from_the_start(table)  # Nor do its positions then count the keys that a join's USING hides.
         notes = _order_notes(table.types)
         kinds = {found[2] for kind in table.types for found in DUCKDB_TYPE.finditer(str(kind))}
         table = _with_casts(table) if kinds & CASTS.keys() else table
@@ -54,6 +58,10 @@ def cut(table: Any, size: int, scratch: Path) -> Iterator[Piece]:
     elif isinstance(table, pa.Table | pa.RecordBatch):
         table = _in_one_order(_without_row_labels(_without_ranges(pa.table(table))))
     return (partial(_write_arrow, rows, notes) for rows in _slices(table, size))
+
+
+def _write_bytes(file: bytes, path: Path) -> None:
+    path.write_bytes(file)
 
 
 def _without_ranges(table: pa.Table) -> pa.Table:
@@ -87,7 +95,6 @@ def _of_polars(frame: polars.DataFrame) -> pa.Table:
 def _with_casts(relation: duckdb.DuckDBPyRelation) -> duckdb.DuckDBPyRelation:
     import duckdb
 
-    relation = relation.select("*")  # In a join, a position would also count the keys that USING hides.
     columns = []
     for number, (name, kind) in enumerate(zip(relation.columns, relation.types, strict=True), 1):
         exact = DUCKDB_TYPE.sub(lambda found: CASTS.get(found[2], found[0]), str(kind))

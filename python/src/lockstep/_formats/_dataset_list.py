@@ -182,8 +182,8 @@ def _plain(t: pa.DataType) -> pa.DataType:
     """Returns the same type for all of Arrow's ways to hold one type of Parquet in memory."""
     if pa.types.is_dictionary(t):
         return _plain(t.value_type)
-    if t == pa.uuid():
-        return t.storage_type
+    if isinstance(t, pa.UuidType | pa.JsonType):  # A dataset has these types only if it is told to.
+        return _plain(t.storage_type)
     if t in (pa.large_string(), pa.string_view()):
         return pa.string()
     if t in (pa.large_binary(), pa.binary_view()):

@@ -37,6 +37,9 @@ TYPES = {"byte": "int8", "short": "int16", "integer": "int32", "long": "int64"} 
 ABSOLUTE = re.compile(r"(\w+:)?/")
 # deltalake obeys these also where the command does not, and in small letters too.
 SERVER_VARIABLES = "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "ENDPOINT", "ENDPOINT_URL"
+# Spark spells an instant in its session's zone, and does not say which. deltalake has meant UTC by six decimals.
+IN_AN_UNKNOWN_ZONE = re.compile(r"\d+-\d\d-\d\d[ T]\d\d:\d\d:\d\d(\.\d{1,5})?")
+ZONE_OPTION = "lockstep.partition_zone"
 
 
 @_credentials.as_the_commands()
@@ -120,6 +123,8 @@ def _lines(table: DeltaTable) -> list[str]:
     columns = [_field(field, mapping) for field in json.loads(table.schema().to_json())["fields"]]
     for column in columns:
         if column["name"] in metadata.partition_columns:
+            if column["type"] == "timestamp":
+                _check_zone(table, name, [column["name"], *column.get("stored", [])])
             column |= {"id": None, "stored": []}  # The log's value counts, whatever a file holds.
     try:
         actions = Table.from_arrow(table.get_add_actions())
@@ -131,6 +136,19 @@ def _lines(table: DeltaTable) -> list[str]:
     values = {column: _partition_values(actions["partition"], column) for column in metadata.partition_columns if urls}
     files = ((url, {column: of_all[i] for column, of_all in values.items()}) for i, url in enumerate(urls))
     return _table_list.lines(columns, files, deletion_vectors(table, name, actions, set(urls)))
+
+
+def _check_zone(table: DeltaTable, name: str, column: list[str]) -> None:
+    """Refuses a timestamp partition that may be in another zone than UTC. It is given the column's names."""
+    if (table._storage_options or {}).get(ZONE_OPTION) == "UTC":
+        return
+    for text in (partition.get(key) or "" for partition in table.partitions() for key in column):
+        if IN_AN_UNKNOWN_ZONE.fullmatch(text):
+            raise Refused(
+                f"{name} has the partition {column[0]}={text}, and its log does not say in which time zone. If its writer was "
+                f'in UTC, give DeltaTable(url, storage_options={{"{ZONE_OPTION}": "UTC"}}). Otherwise have Spark write it again, '
+                "with spark.databricks.delta.write.utcTimestampPartitionValues set to true"
+            )
 
 
 def file_url(root: str, logged: str) -> str:

@@ -7,9 +7,10 @@ import os
 import re
 import time
 from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
+from itertools import takewhile
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -23,7 +24,7 @@ from deltalake.transaction import AddAction, RemoveAction
 from lockstep._errors import Error, Refused
 from lockstep._formats import _deleted_rows, _delta, _libraries
 from lockstep._formats._output_files import Column, Leaf, Written
-from lockstep._formats._target import Conflict, Mode, Partition, Shape
+from lockstep._formats._target import Call, Conflict, Mode, Partition, Shape
 from lockstep._store import _credentials, _files, _urls
 from lockstep._store._urls import canonical
 
@@ -65,6 +66,8 @@ NEVER_EXPIRES = 253_370_764_800_000
 NO_ROLLBACK = "lockstep.no-rollback"
 # A commit looks so far back for the last note. Each step is a request, and a streaming writer makes thousands a day.
 COMMITS_TO_A_NOTE = 1000
+# Operations that are known to copy no row of the table from one file to another.
+KEEP_ROWS_IN_PLACE = {"RESTORE", "SET TBLPROPERTIES", "STREAMING UPDATE", "TRUNCATE", "VACUUM END", "VACUUM START"}
 
 
 class DeltaTarget:
@@ -75,6 +78,7 @@ class DeltaTarget:
         self.name = f"the Delta table {self.root}"
         self.identity = str(table.metadata().id)
         self._callers = self._table = table
+        self._loaded = table.version()
 
     @_credentials.as_the_commands()
     def refresh(self) -> None:
@@ -164,6 +168,42 @@ class DeltaTarget:
     def _files_at(self, version: int) -> list[str] | None:
         return None if (table := self._at(version)) is None else sorted(map(self._url, _paths(table)))
 
+    def last_call(self, job: str) -> int | None:
+        return self._table.transaction_version(_call(job))
+
+    def may_have_moved_rows(self, job: str) -> bool:
+        count = self.version() - (self._table.transaction_version(_call_place(job)) or 0)
+        since = list(self._table.history(count)) if count > 0 else []
+        for commit in takewhile(lambda commit: commit.get("operation") != "RESTORE", since):
+            parameters = commit.get("operationParameters", {})
+            if parameters.get("mode") == "Overwrite" and not parameters.get("predicate") and _writes_anew(commit):
+                return False
+        return len(since) < count or not all(_writes_anew(one) or _copies_no_row(one) for one in since)
+
+    def has_changed(self, files: Sequence[Written], mode: Mode) -> bool:
+        if str(self._table.metadata().id) != self.identity:
+            return True
+        if self.version() == self._loaded:
+            return False
+        if (table := self._at(self._loaded)) is None:
+            return True
+        by = self._partition_columns(mode) if mode == "replace-partitions" else []
+        partitions = {_partition(file, by) for file in files} if mode == "replace-partitions" else {()}
+        then = DeltaTarget(table)
+        is_alike = table.metadata().partition_columns == self._table.metadata().partition_columns
+        is_alike &= all(field in self._fields() for field in then._fields())
+        return not is_alike or then._rows_in(partitions, by) != self._rows_in(partitions, by)
+
+    def _rows_in(self, partitions: Container[object], by: Sequence[Column]) -> dict[str, object]:
+        """Returns the files of some partitions, with what is deleted of each."""
+        # An older deltalake does not say which files have a deletion vector, so any commit may have made one.
+        unknown = self.version() if "deletionVectors" in (self._table.protocol().reader_features or []) else None
+        live = self._partitioned(by)
+        return {file["path"]: file.get("deletion_vector", unknown) for file, values in live if values in partitions}
+
+    def _fields(self) -> list[dict[str, Any]]:
+        return list(json.loads(self._table.schema().to_json())["fields"])
+
     def undo(self, before: int) -> bool:
         if self.version() != before + 1:
             return False
@@ -184,7 +224,7 @@ class DeltaTarget:
         if mode == "overwrite":
             self._check_removable(_paths(self._table))
         is_mapped = self._is_mapped()
-        columns = [self._member(field, is_mapped) for field in json.loads(self._table.schema().to_json())["fields"]]
+        columns = [self._member(field, is_mapped) for field in self._fields()]
         return Shape([replace(c, omitted=c.name in partitions) for c in columns], [Partition(name) for name in partitions])
 
     def _is_mapped(self) -> bool:
@@ -213,7 +253,7 @@ class DeltaTarget:
             form, parts = "map", [("key", kind["keyType"], False), ("value", kind["valueType"], kind["valueContainsNull"])]
         return Column(name, name, 0, form, not nullable, [self._column(*part, is_mapped) for part in parts])
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, has_its_rows: bool) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, has_its_rows: bool) -> None:
         table, now = self._table, int(time.time() * 1000)
         metadata, version = table.metadata(), table.version()
         by = self._partition_columns(mode)
@@ -232,9 +272,12 @@ class DeltaTarget:
             if added and not any(store.get_file_info([action.path])[0].is_file for action in added):
                 raise Refused(f"the storage_options of {self.name} lead to another store than the workers have written to")
         how, filters, removed = self._replacing(files, by, now) if mode == "replace-partitions" else (mode, None, [])
-        # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
-        records = {} if txn is None else {_application(txn): sum(file.rows for file in files), _place(txn): version + 1}
-        recorded = [Transaction(application, number, NEVER_EXPIRES) for application, number in records.items()]
+        # deltalake may take its own commit for another writer's if the answer is lost. A record makes that a conflict.
+        if isinstance(txn, Call):
+            recorded = [Transaction(_call(txn.job), txn.number, now), Transaction(_call_place(txn.job), version + 1, now)]
+        else:  # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
+            records = {_application(txn): sum(file.rows for file in files), _place(txn): version + 1}
+            recorded = [Transaction(application, number, NEVER_EXPIRES) for application, number in records.items()]
         properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
         properties.custom_metadata = {NO_ROLLBACK: json.dumps([self._last_rollback(COMMITS_TO_A_NOTE), version])}
         try:
@@ -359,6 +402,26 @@ def _application(txn: str) -> str:
 def _place(txn: str) -> str:
     """Names the record of the earliest version that the txn's commit can have."""
     return f"lockstep.place:{txn}"
+
+
+def _call(job: str) -> str:
+    return f"lockstep.call:{job}"
+
+
+def _call_place(job: str) -> str:
+    return f"lockstep.call-place:{job}"
+
+
+def _writes_anew(commit: dict[str, Any]) -> bool:
+    """With a predicate, another writer's overwrite keeps the rest of a file in a new one. Ours replaces whole partitions."""
+    is_whole = NO_ROLLBACK in commit or not commit.get("operationParameters", {}).get("predicate")
+    return commit.get("operation") == "WRITE" and is_whole
+
+
+def _copies_no_row(commit: dict[str, Any]) -> bool:
+    metrics = commit.get("operationMetrics", {})
+    copied = metrics.get("num_copied_rows", metrics.get("numCopiedRows"))  # deltalake's name, and Spark's
+    return commit.get("operation") in KEEP_ROWS_IN_PLACE or commit.get("operation") == "DELETE" and str(copied) == "0"
 
 
 def _typed(column: Column, stored: Any) -> Any:

@@ -3,6 +3,7 @@
 import copy
 import json
 import re
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, cast
 
@@ -17,7 +18,7 @@ from pyiceberg.partitioning import PartitionField
 from pyiceberg.schema import Schema, index_by_name, make_compatible_name, visit
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.table.refs import MAIN_BRANCH
-from pyiceberg.table.snapshots import Snapshot, ancestors_of
+from pyiceberg.table.snapshots import Operation, Snapshot, ancestors_of
 from pyiceberg.transforms import VoidTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, FixedType, ListType, MapType, NestedField, StructType
@@ -26,7 +27,7 @@ from lockstep._errors import Refused
 from lockstep._formats import _iceberg_manifests, _libraries
 from lockstep._formats._in_memory import Rows
 from lockstep._formats._output_files import Column, Written
-from lockstep._formats._target import Conflict, Mode, Partition, Shape
+from lockstep._formats._target import Call, Conflict, Mode, Partition, Shape
 from lockstep._store import _files, _urls
 
 # pyiceberg writes no later one.
@@ -37,6 +38,10 @@ TXN = "lockstep.txn"
 PLACE = "lockstep.place"
 # A snapshot's note of a place. All txns between that and the snapshot are its ancestors.
 NO_ROLLBACK = "lockstep.no-rollback"
+# The property of a job that was committed with no txn has its snapshot's place and its call's number.
+CALL = "lockstep.call"
+# Every reader loads the properties, and a writer may append each minute.
+CALLS_KEPT = 1000
 
 
 class IcebergTarget:
@@ -52,6 +57,7 @@ class IcebergTarget:
         self.root = _url(self._spelled)
         self.identity = str(table.metadata.table_uuid)
         self._callers, self._table = table, copy.copy(table)  # That may be an input too, at the snapshot that it has.
+        self._loaded = copy.copy(table)
         self._table.catalog = cast(Catalog, _TriedOnce(table.catalog))
 
     def refresh(self) -> None:
@@ -67,9 +73,10 @@ class IcebergTarget:
         if not isinstance(table, Table) or table.metadata.table_uuid != self._table.metadata.table_uuid:
             return None
         # A change of schema makes no snapshot, but rows are read by the old names and written by the new.
-        if not index_by_name(table.schema()).items() <= index_by_name(self._table.schema()).items():
-            return "with other columns"
-        return table.metadata.current_snapshot_id or 0
+        return table.metadata.current_snapshot_id or 0 if self._has_columns_of(table) else "with other columns"
+
+    def _has_columns_of(self, table: Table) -> bool:
+        return index_by_name(table.schema()).items() <= index_by_name(self._table.schema()).items()
 
     def log(self) -> str:
         return _url(self._table.metadata_location)
@@ -94,12 +101,55 @@ class IcebergTarget:
         after, before = next(notes, ([], []))  # The oldest tells of all that has expired.
         return [place for place in places if tuple(place) not in known and not after < place < before]
 
-    def _summary(self, txn: str | None) -> dict[str, str]:
-        places = (json.loads(place) for key, place in self._table.properties.items() if key.startswith(PLACE + "."))
-        return {NO_ROLLBACK: json.dumps(max(self._doubtful(places), default=[]))} | ({TXN: txn} if txn else {})
+    def _summary(self, txn: str | Call) -> dict[str, str]:
+        places = [json.loads(place) for key, place in self._table.properties.items() if key.startswith(PLACE + ".")]
+        summary = {NO_ROLLBACK: json.dumps(max(self._doubtful(places), default=[]))}
+        if self._table.format_version == 1:
+            earlier = [*places, *map(_place, self._table.snapshots()), *(call[0] for call in self._calls().values())]
+            summary[PLACE] = json.dumps([0, max([int(time.time() * 1000), *(place[1] + 1 for place in earlier)])])
+        return summary if isinstance(txn, Call) else summary | {TXN: txn}
 
     def _ancestors(self) -> list[Snapshot]:
         return list(ancestors_of(self._table.current_snapshot(), self._table.metadata))
+
+    def _calls(self) -> dict[str, list[Any]]:
+        return {key: json.loads(call) for key, call in self._table.properties.items() if key.startswith(CALL + ".")}
+
+    def last_call(self, job: str) -> int | None:
+        call = self._calls().get(f"{CALL}.{job}")
+        return None if call is None else int(call[1])
+
+    def may_have_moved_rows(self, job: str) -> bool:
+        place, may_have = self._calls()[f"{CALL}.{job}"][0], False
+        for snapshot in self._ancestors():
+            if _place(snapshot) == place or _place(snapshot)[0] < place[0]:
+                return may_have
+            if (summary := snapshot.summary) is None:
+                return True
+            if summary.operation not in (Operation.APPEND, Operation.DELETE) and not summary[NO_ROLLBACK]:
+                may_have = True
+            elif summary["total-records"] == (summary["added-records"] or "0"):  # It has kept nothing from before.
+                return False
+        return True
+
+    def has_changed(self, files: Sequence[Written], mode: Mode) -> bool:
+        if not self._has_columns_of(self._loaded):
+            return True
+        if (loaded := self._loaded.metadata.current_snapshot_id) == self._table.metadata.current_snapshot_id:
+            return False
+        if loaded is not None and self._table.snapshot_by_id(loaded) is None:  # Its manifests may have expired with it.
+            return True
+        partitions = {file.partition for file in self._describe(files)}
+
+        def rows_in(table: Table) -> set[str]:
+            """Deletes of another partitioning may apply to any partition."""
+            manifests = (one for content in ManifestContent for one in _iceberg_manifests.current(table, content))
+            live, spec = (one.file for one in _iceberg_manifests.live(table, manifests)), self._table.spec().spec_id
+            return {
+                file.file_path for file in live if mode == "overwrite" or file.spec_id != spec or file.partition in partitions
+            }
+
+        return rows_in(self._loaded) != rows_in(self._table)
 
     def undo(self, before: int) -> bool:
         if (self._ancestors()[0].parent_snapshot_id or 0) != before:
@@ -127,7 +177,7 @@ class IcebergTarget:
     def _partition_fields(self) -> list[PartitionField]:
         return [field for field in self._table.spec().fields if not isinstance(field.transform, VoidTransform)]
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, has_its_rows: bool) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, has_its_rows: bool) -> None:
         added = list(self._describe(files))
         if added and not any(self._table.io.new_input(file.file_path).exists() for file in added):
             raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
@@ -142,8 +192,13 @@ class IcebergTarget:
                     snapshot.delete_data_file(file)
                 for file in added:
                     snapshot.append_data_file(file)
-            if txn is not None:
-                rows, place = sum(file.rows for file in files), _place(transaction.table_metadata.snapshots[-1])
+            rows, place = sum(file.rows for file in files), _place(transaction.table_metadata.snapshots[-1])
+            if isinstance(txn, Call):
+                calls = self._calls()
+                if oldest := sorted(calls, key=calls.__getitem__)[: 1 - CALLS_KEPT]:
+                    transaction.remove_properties(*oldest)
+                transaction.set_properties({f"{CALL}.{txn.job}": json.dumps([place, txn.number])})
+            else:
                 transaction.set_properties({f"{TXN}.{txn}": str(rows), f"{PLACE}.{txn}": json.dumps(place)})
 
     def _schema_for_partitions(self) -> Schema:
@@ -241,7 +296,9 @@ class _TriedOnce:
 
 
 def _place(snapshot: Snapshot) -> list[int]:
-    """Is greater for a later snapshot. Format 1 has no sequence numbers."""
+    """Is greater for a later snapshot. Format 1 has no sequence numbers and clocks differ, so ours state it there."""
+    if snapshot.summary and (stated := snapshot.summary[PLACE]):
+        return list(json.loads(stated))
     return [snapshot.sequence_number or 0, snapshot.timestamp_ms]
 
 

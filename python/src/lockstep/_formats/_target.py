@@ -29,6 +29,16 @@ class Shape:
     partitions: Sequence[Partition]
 
 
+@dataclass(frozen=True)
+class Call:
+    """What the commit of a call without a txn records in place of one."""
+
+    #: Is the same for a retry, which has the same arguments and inputs.
+    job: str
+    #: Is drawn by each call.
+    number: int
+
+
 class Conflict(Exception):
     """Another writer's commit came first."""
 
@@ -69,7 +79,16 @@ class Target(Protocol):
         History expires. So each commit notes how far back it knows of no rollback, and takes over the note of the one before.
         """
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | None, has_its_rows: bool) -> None:
+    def last_call(self, job: str) -> int | None:
+        """Returns the number of the last call that has committed a job, if the table has a record of one."""
+
+    def may_have_moved_rows(self, job: str) -> bool:
+        """Is false if the history shows that none of that commit's rows is now in another commit's file."""
+
+    def has_changed(self, files: Sequence[Written], mode: Mode) -> bool:
+        """Reports whether what the files would replace differs from what the caller's object had when it was given."""
+
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, has_its_rows: bool) -> None:
         """Raises Conflict if another commit since this version matters. `has_its_rows` says that the job read this table."""
 
     def undo(self, before: Any) -> bool:

@@ -1,0 +1,26 @@
+# A retried append doubled its rows
+
+A script with no `txn` was killed as its commit landed, and its scheduler's retry appended every row again.
+
+**Found by** an independent review of unsafe defaults. The manual stated it.
+
+**Cause.** Each call drew a random name, so nothing tied a retry to its first try.
+
+| Option | Outcome |
+|---|---|
+| Demand a `txn`, or an explicit `None` | Safe, but it breaks every program that appends |
+| Name the job's location after the call's arguments, as for a `txn` | The arguments do not say whether `tonight/` has other files, and a vacuum may remove the location that would |
+| Know the result by a hash of its rows | Two nights may rightly give equal rows |
+| Ask a dry run for the job's identity, and refuse before the job | It reads pipes and streams twice, and the inputs may change in between |
+| Record the finished job's digest in the commit | Chosen |
+
+**Fix.** The report has a `digest` of the program, its arguments and its inputs' versions, without the release, the workers and the location. With the mode and the `run_id` it is recorded in the commit, and an append that finds it is refused.
+
+Our first design refused whenever the record was there. That breaks "delete the night, then append it", the commonest way to make such a script repeatable. So the refusal holds only while the rows may still be there:
+one of that commit's files is live, or the history since has an operation that is not known to leave rows in their files, or has expired. An overwrite of the whole table ends the doubt.
+
+**What is left.** A script that writes its own local input again makes another job, as does one that reads the table that it appends to. Those need a `txn`, and the manual says so.
+
+**Cost.** The refusal comes after the job has run, and leaves its files to the vacuum. Iceberg keeps 1,000 records, about 100 KB.
+
+**Tests.** python/tests/test_defaults.py. `test_without_a_txn_each_call_commits` demanded the doubling, and is gone.

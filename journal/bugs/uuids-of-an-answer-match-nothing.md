@@ -1,0 +1,16 @@
+# An Answer lost its types
+
+As the next call's table, an `Answer` had BLOBs for its UUIDs, so a filter or a join by their text found nothing.
+
+**Found by** an independent review of the Python client. JSON, INTERVAL, VARIANT and TIMETZ were lost too, and so were they in `result.dataset().to_table()`.
+
+**Cause.** A pyarrow dataset drops Arrow's extension types unless it is told otherwise, and Arrow has no type for the last three.
+
+**Fix.** Results are read with the extension types. If writing the Arrow schema back would lose any annotation of the file, the `Answer` keeps its Parquet bytes, and the next call gets those.
+
+**Tries that failed.** pandas cannot convert a list of UUIDs of that type, so the frames get text. `Schema.empty_table` fails for one too.
+Keeping the bytes always would be simpler, but they differ between runs of one query, and equal rows are to make the same job.
+
+**Cost.** An answer with such a type is held twice, once compressed.
+
+**Test.** `test_an_answer_has_its_types_as_the_next_calls_table`.

@@ -1,0 +1,206 @@
+"""A call that says nothing about a txn doubles no rows, and an overwrite drops no commit that its caller has not seen."""
+
+import time
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+from lakes import Delta, Iceberg
+from pyiceberg.io.pyarrow import _dataframe_to_data_files
+from test_txn import at_the_commit  # noqa: F401
+from test_versions import delete_second_row
+
+import lockstep
+from lockstep._formats import _iceberg_target
+from lockstep._formats._target import Conflict
+
+ROWS = pa.table({"k": [1, 2], "night": ["a", "a"]})
+OTHER = pa.table({"k": [-1], "night": ["b"]})
+
+
+@pytest.fixture(params=[Delta, Iceberg])
+def lake(request):
+    request.param().create(ROWS.schema, ["night"], **{"delta.enableDeletionVectors": "false"})
+    return request.param()
+
+
+def write(out, rows=ROWS, query="FROM t", **how):
+    return lockstep.sql(query, tables={"t": rows}, out=out, no_namespaces=True, **{"workers": 1} | how)
+
+
+def held(lake):
+    return sorted(lake.read()["k"].to_pylist())
+
+
+def compact(lake):
+    """Moves the rows to another file."""
+    lake.append(pa.table({"k": [0], "night": ["a"]}))
+    if isinstance(lake, Delta):
+        lake.load().optimize.compact()
+        return
+    table = lake.load()
+    rows, old = table.scan().to_arrow(), [task.file for task in table.scan().plan_files()]
+    with table.transaction() as transaction, transaction.update_snapshot().overwrite() as snapshot:
+        for file in old:
+            snapshot.delete_data_file(file)
+        for file in _dataframe_to_data_files(table.metadata, rows, table.io):
+            snapshot.append_data_file(file)
+
+
+@pytest.mark.parametrize("source", [ROWS, "t.parquet"], ids=["in memory", "file"])
+def test_a_retry_is_refused_and_its_advice_works(lake, source):
+    pq.write_table(ROWS, "t.parquet")
+    write(lake.load(), source)
+    with pytest.raises(lockstep.Refused, match="give a new txn"):
+        write(lake.load(), source, workers=2)
+    assert held(lake) == [1, 2]
+    write(lake.load(), source, txn="again")
+    assert held(lake) == [1, 1, 2, 2]
+
+
+def test_a_retry_is_known_after_a_compaction_and_without_the_history(lake):
+    write(lake.load())
+    compact(lake)
+    for forget in (lambda: None), lake.forget_history:
+        forget()
+        with pytest.raises(lockstep.Refused, match="has appended these rows"):
+            write(lake.load())
+    assert held(lake) == [0, 1, 2]
+
+
+def test_other_rows_arguments_inputs_and_runs_are_no_retry(lake):
+    write(lake.load())
+    write(lake.load(), OTHER)
+    write(lake.load(), query="FROM t WHERE k = 1")
+    write(lake.load(), run_id="tomorrow")
+    for rows in ROWS[:1], ROWS[1:]:
+        pq.write_table(rows, "tonight.parquet")
+        write(lake.load(), "tonight.parquet")
+    assert held(lake) == [-1, 1, 1, 1, 1, 2, 2, 2]
+
+
+@pytest.mark.parametrize("how", ["delete", "rollback", "overwrite", "replace-partitions", "compact and overwrite"])
+def test_rows_that_are_gone_may_be_appended_again(lake, how):
+    lake.append(OTHER)
+    before = lake.version()
+    write(lake.load())
+    if how == "delete":
+        lake.load().delete("night = 'a'")
+    elif how == "rollback":
+        lake.restore(before)
+    elif how == "replace-partitions":
+        write(lake.load(), pa.table({"k": [-2], "night": ["a"]}), mode=how)
+    else:
+        if how != "overwrite":
+            compact(lake)
+        write(lake.load(), OTHER, mode="overwrite")
+    write(lake.load())
+    assert [k for k in held(lake) if k > 0] == [1, 2]
+
+
+def test_rows_of_which_some_are_left_are_not_appended_again(lake):
+    write(lake.load())
+    lake.load().delete("k = 1")
+    with pytest.raises(lockstep.Refused, match="has appended these rows"):
+        write(lake.load())
+
+
+def test_of_two_equal_calls_at_once_only_one_appends(lake, at_the_commit):  # noqa: F811
+    at_the_commit(lambda commit: (write(lake.load()), commit()))
+    with pytest.raises(lockstep.Refused, match="has appended these rows"):
+        write(lake.load())
+    assert held(lake) == [1, 2]
+
+
+@pytest.mark.parametrize("mode", ["append", "overwrite"])
+@pytest.mark.parametrize("answer", [Conflict, TimeoutError])
+def test_a_call_knows_its_own_commit_after_a_compaction(lake, at_the_commit, mode, answer):  # noqa: F811
+    def lose(commit):
+        commit()
+        compact(lake)
+        raise answer
+
+    at_the_commit(lose)
+    assert (write(lake.load(), mode=mode).rows, held(lake)) == (2, [0, 1, 2])
+
+
+def test_deltalake_does_not_commit_again_over_the_calls_own_commit(monkeypatch):
+    table = Delta().create(ROWS.schema)
+    commit = type(table).create_write_transaction
+
+    def twice(self, *arguments, **keywords):
+        stale = Delta().load()
+        commit(self, *arguments, **keywords)
+        commit(stale, *arguments, **keywords)
+
+    monkeypatch.setattr(type(table), "create_write_transaction", twice)
+    write(table)
+    assert (held(Delta()), Delta().commits()) == ([1, 2], 1)
+
+
+def test_iceberg_keeps_only_the_latest_calls(monkeypatch):
+    monkeypatch.setattr(_iceberg_target, "CALLS_KEPT", 2)
+    table = Iceberg().create(ROWS.schema)
+    for k in range(3):
+        write(table, query=f"SELECT {k} AS k")
+    assert len(table.properties) == 2
+    with pytest.raises(lockstep.Refused):
+        write(table, query="SELECT 1 AS k")
+
+
+@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
+@pytest.mark.parametrize("during", [False, True])
+def test_rows_from_memory_replace_no_commit_that_came_after_the_loading(lake, at_the_commit, mode, during):  # noqa: F811
+    lake.append(ROWS)
+    table, late = lake.load(), pa.table({"k": [3], "night": ["a"]})
+    if during:
+        at_the_commit(lambda commit: (lake.append(late), commit()))
+    else:
+        lake.append(late)
+    with pytest.raises(lockstep.Failed, match="load it again"):
+        write(table, query="FROM t WHERE k > 1", mode=mode)
+    assert held(lake) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
+@pytest.mark.parametrize("lake", [Delta(), Iceberg()], ids=["delta", "iceberg"])
+def test_nor_do_they_undo_a_delete_that_left_the_files(lake, mode):
+    lake.create(ROWS.schema, **{"delta.enableDeletionVectors": "true"})
+    three = pa.table({"k": [1, 2, 3], "night": ["a"] * 3})
+    (file,) = write(lake.load(), three).files()
+    table = lake.load()
+    delete_second_row(lake, file)
+    with pytest.raises(lockstep.Failed, match="load it again"):
+        write(table, three, mode=mode)
+
+
+def test_other_partitions_may_change_while_one_is_replaced(lake, at_the_commit):  # noqa: F811
+    lake.append(ROWS)
+    table = lake.load()
+    lake.append(OTHER)
+    at_the_commit(lambda commit: (lake.append(OTHER), commit()))
+    write(table, query="FROM t WHERE k > 1", mode="replace-partitions")
+    assert held(lake) == [-1, -1, 2]
+
+
+def test_a_commit_that_changes_no_row_stops_no_overwrite():
+    write_deltalake("delta", OTHER)
+    table = Delta().load()
+    Delta().load().alter.set_table_properties({"delta.checkpointInterval": "7"})
+    write(table, mode="overwrite")
+    write(Path("delta"), query="FROM t WHERE k > 1", mode="overwrite")
+    assert held(Delta()) == [2]
+
+
+def test_a_slow_clock_hides_no_rollback_in_icebergs_format_1(monkeypatch):
+    lake = Iceberg()
+    write(lake.create(ROWS.schema, **{"format-version": "1"}), txn="a")
+    before, now = lake.version(), time.time
+    with monkeypatch.context() as slow:
+        slow.setattr(time, "time", lambda: now() - 30)
+        write(lake.load(), OTHER, txn="b")
+    lake.restore(before)
+    with pytest.raises(lockstep.Refused, match="rolled back"):
+        write(lake.load(), OTHER, txn="b")
