@@ -16,6 +16,9 @@ func isExact(writer string) bool {
 	return slices.ContainsFunc(exactWriters, func(name string) bool { return strings.HasPrefix(writer, name) })
 }
 
+// repeatsIndexes reports whether a writer, though exact, writes a page's last 256 dictionary indexes twice if they fill a block.
+func repeatsIndexes(writer string) bool { return strings.HasPrefix(writer, "DuckDB version v1.3.") }
+
 var errLeftOver = errors.New("a page has more values than its levels and the schema call for")
 
 // hasLeftOver reports whether the decoder of a page that has been read to its end shows more values.

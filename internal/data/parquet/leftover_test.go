@@ -2,6 +2,8 @@ package parquet
 
 import (
 	"bytes"
+	"fmt"
+	"os"
 	"testing"
 
 	"lockstep/internal/data/columnar"
@@ -40,4 +42,17 @@ func TestThePaddingOfIndexesWithNoWidthIsNotLeftOver(t *testing.T) {
 	if hasLeftOver(&v) {
 		t.Error("a sound page is refused")
 	}
+}
+
+// The file is from COPY (SELECT i % 7 AS x, 'chr' || i % 5 AS s FROM range(512) t(i)).
+func TestTheSpareBlockOfIndexesThatDuckDB13WritesIsNoDamage(t *testing.T) {
+	data, err := os.ReadFile("testdata/duckdb-1.3.2-full-blocks.parquet")
+	ct.Check(t, err)
+	f := open(t, data)
+	want := columnar.NewBatch(f.Schema)
+	for i := range int64(512) {
+		columnar.AppendValue(&want.Columns[0], i%7)
+		want.Columns[1].AppendBytes(fmt.Append(nil, "chr", i%5))
+	}
+	ct.SameRows(t, readRows(t, f, 0, f.Rows, ReadOptions{}), ct.Spell(want))
 }

@@ -21,6 +21,7 @@ type columnReader struct {
 	wholePage   int  // a larger one is expanded as it is read, if it can be
 	room        *int // bytes left for the pages of all the Reader's columns
 	exact       bool // see exactWriters
+	spareBlock  bool // see repeatsIndexes
 	limited     bool // by ReadOptions.PageBytes
 	row         *rowSize
 	holding     int // this one's part of what is taken
@@ -299,7 +300,7 @@ func (c *columnReader) readLevels(n int) (nulls []byte, present int, err error) 
 
 func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
 	err := c.decodeSlots(dst, n)
-	if err == nil && c.left == 0 && c.exact && hasLeftOver(c.values) {
+	if err == nil && c.left == 0 && c.exact && !(c.spareBlock && c.values == values(&c.dictionary)) && hasLeftOver(c.values) {
 		return errLeftOver
 	}
 	return err

@@ -126,7 +126,8 @@ func (r *Reader) makeColumns(wholePages bool) {
 	r.columns = make([]columnReader, len(r.fetcher.leaves))
 	for i, leaf := range r.fetcher.leaves {
 		c := &r.columns[i]
-		c.row, c.limited, c.lends, c.exact = &r.longRow, r.options.PageBytes > 0, r.options.Lends, isExact(f.Writer)
+		c.row, c.limited, c.lends = &r.longRow, r.options.PageBytes > 0, r.options.Lends
+		c.exact, c.spareBlock = isExact(f.Writer), repeatsIndexes(f.Writer)
 		c.leaf, c.room, c.wholePage = &f.Schema.Leaves[leaf], &room, min(largePage, room/len(r.columns)/2)
 		if len(r.columns) > 1 { // It adds up, and the columns can be read one at a time instead.
 			c.overhead = columnBytes + windowsAtOnce*int(r.fetcher.least)

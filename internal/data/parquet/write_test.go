@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -338,6 +339,45 @@ func TestADictionaryOfStringsDoesNotGrowWithTheRowGroup(t *testing.T) {
 		ct.Check(t, err)
 		if size := int(h.UncompressedPageSize); h.Type != format.DictionaryPage || size < most || size > most*3/2 {
 			t.Errorf("with %d copies of each string, the first page is a %v of %d bytes", copies, h.Type, size)
+		}
+	}
+}
+
+// DuckDB before 1.3 goes on with its delta decoder, and returns other numbers.
+func TestNoPlainValuesFollowDeltasInAChunk(t *testing.T) {
+	const rows = 120_000
+	r := rand.New(rand.NewPCG(1, 2))
+	s := columnar.Flat(
+		columnar.Spec{Name: "outlier", Kind: columnar.Int, Width: 8, Nullable: true}, columnar.Spec{Name: "spreads", Kind: columnar.Int, Width: 4},
+		columnar.Spec{Name: "steady", Kind: columnar.Int, Width: 8},
+	)
+	for _, codec := range []Codec{Uncompressed, Snappy, Zstd} {
+		b := columnar.NewBatch(s)
+		for i := range int64(rows) {
+			columnar.AppendValue(&b.Columns[0], i+int64(mem.Bit(i == rows/2))<<40)
+			columnar.AppendValue(&b.Columns[1], int32(i)+int32(mem.Bit(i > rows*3/4))*r.Int32())
+			columnar.AppendValue(&b.Columns[2], i)
+		}
+		data := write(t, s, WriteOptions{Codec: codec, Unique: map[string]bool{"outlier": true, "spreads": true, "steady": true}}, b)
+		ct.SameRows(t, libraryRows(t, data), ct.Spell(b))
+		f := open(t, data)
+		ct.SameRows(t, readRows(t, f, rows/3, rows, ReadOptions{Window: 1 << 10}), ct.Spell(b)[rows/3:])
+		for i, c := range chunksOf(f.Groups[0]) {
+			deltas := false
+			for in := (pageStream{view: data[c.from:c.to]}); !in.ended(); {
+				h, _, err := in.header()
+				ct.Check(t, err)
+				_, err = in.take(int(h.CompressedPageSize))
+				ct.Check(t, err)
+				isDelta := h.DataPageHeader.V.Encoding == format.DeltaBinaryPacked
+				if deltas && !isDelta {
+					t.Errorf("with %s, %q has a plain page after deltas", codec, s.Fields[i].Name)
+				}
+				deltas = isDelta
+			}
+			if want := i != 1; deltas != want {
+				t.Errorf("with %s, the last page of %q is delta-coded: %v", codec, s.Fields[i].Name, deltas)
+			}
 		}
 	}
 }

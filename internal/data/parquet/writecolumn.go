@@ -30,7 +30,7 @@ const (
 
 // columnWriter makes one column's pages, which are of version 1. A chunk begins
 // with a dictionary, and goes on without once that stops paying. Integers are
-// then delta-coded where that is smaller.
+// then delta-coded where that is smaller. No plain values follow delta-coded ones in a chunk, since DuckDB before 1.3 misreads them.
 //
 // Strings keep their dictionary, or never have one: see WriteOptions.Unique and Repeated. fastparquet makes NULLs of a column's strings if
 // some of its pages have one and others not, even in different files, and the writers of an output's files do not hear from each other.
@@ -273,7 +273,7 @@ func (c *columnWriter) encodeValues() ([]byte, format.Encoding) {
 	case c.leaf.Physical == format.Boolean:
 		s.coded = rle.AppendBits(s.coded[:0], c.plain)
 		return s.coded, format.Plain
-	case c.mayUseDeltas() && len(c.plain) > 0 && c.deltaBytes(c.plain[:min(len(c.plain), deltaSample*width)]) < worthwhile*float64(width):
+	case c.mayUseDeltas() && len(c.plain) > 0 && (c.deltas || c.deltaBytes(c.plain[:min(len(c.plain), deltaSample*width)]) < worthwhile*float64(width)):
 		var safe bool
 		if s.coded, safe = c.appendDeltas(s.coded[:0], c.plain); safe {
 			c.deltas = true
@@ -292,6 +292,9 @@ func (c *columnWriter) writePage() {
 	})})
 	c.pages = append(c.pages, page)
 	c.locations = append(c.locations, format.PageLocation{Offset: at, CompressedPageSize: int32(len(page)), FirstRowIndex: int64(c.rowsInPages)})
+	if c.deltas && encoding == format.Plain && len(c.plain) > 0 { // Its differences are too large to be safe.
+		c.makeDeltasPlain()
+	}
 	c.totals.slots, c.rowsInPages = c.totals.slots+int64(c.slots), c.rowsInPages+c.rows
 	c.rows, c.slots, c.size, c.valueBytes = 0, 0, 0, 0
 	c.rep, c.def, c.plain = c.rep[:0], c.def[:0], c.plain[:0]
@@ -361,25 +364,6 @@ func (c *columnWriter) endChunk() {
 	}
 	if c.indexed {
 		c.pages = slices.Insert(c.pages, 0, c.dictionaryPage())
-	}
-}
-
-// makeNullsPlain frees an uncompressed chunk from a dictionary that only pages of nulls use. That would be
-// a page of no bytes, which fastparquet takes for the rest of the chunk.
-func (c *columnWriter) makeNullsPlain() {
-	c.indexed, c.totals.compressed, c.totals.expanded = false, 0, 0
-	for i, page := range c.pages {
-		var h format.PageHeader
-		n, _ := safethrift.Decode(page, &h) // finishPage has written it.
-		body := page[n:]
-		if h.DataPageHeader.V.Encoding == format.RLEDictionary {
-			h.DataPageHeader.V.Encoding, body = format.Plain, body[:len(body)-1] // That byte is the width of the indexes.
-		}
-		c.scratch.packed = append(c.scratch.packed[:0], body...)
-		c.locations[i].Offset = c.totals.compressed
-		c.pages[i] = c.finishPage(len(body), h)
-		c.locations[i].CompressedPageSize = int32(len(c.pages[i]))
-		mem.Put(page)
 	}
 }
 
