@@ -176,7 +176,7 @@ class Bench(contextlib.ExitStack):
         """A Python that has the rivals, installed into the build directory if this one lacks them."""
         private = BUILD / "python" / "bin" / "python"
         for python in (sys.executable, private):
-            probe = [python, "-c", "import duckdb, polars, pyspark"]
+            probe = [python, "-c", "import duckdb, polars, pyarrow, pyspark"]
             if os.path.exists(python) and subprocess.run(probe, capture_output=True, check=False).returncode == 0:
                 return python
         subprocess.run([sys.executable, "-m", "venv", BUILD / "python"], check=True)

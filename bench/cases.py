@@ -5,6 +5,7 @@ import dataclasses
 import fnmatch
 import math
 
+import wide
 from bench import NONE, STORE, Data
 from files import DAYS, FLAT, many_files
 from lives import short_lives
@@ -113,6 +114,7 @@ ALL = {
                   short_lives(32), repeats=1, light=True, timeout=1500),
     "lives-groups": Case("the same with row groups that take most of a life to read", short_lives(32, group_rows=122_880), repeats=1, light=True, timeout=1500),
     "lives-small": Case("the same on 8 workers, with a third of the rows for each, of the life and of the stall", short_lives(8, 1 / 3)),
+    "wide": Case("10 to 500 columns as common writers make them, on 4 workers of 256 MiB to 8 GiB, against small row groups", wide.SIDES, repeats=1),
     "share": Case("the main job's share on 16 workers, with the modelled store and one that answers at once", {
         f"{rate}{name}": share(rate=f"{rate}mbit", model=model)
         for rate in (625, 2400) for name, model in (("", STORE), ("-instant", NONE))

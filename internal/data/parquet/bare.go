@@ -72,7 +72,15 @@ func OpenBare(s store.Store, o store.Object, schema *columnar.Schema, index []by
 	in := mem.Cursor{Rest: index}
 	codec, required := format.CompressionCodec(in.Number()), in.Take(len(schema.Fields))
 	f := &File{store: s, object: o, Schema: schema.Requiring(func(field int) bool { return !in.Failed && required[field] == 1 })}
-	var at int64
+	if end := f.addBareGroups(&in, codec, 0); in.Failed || end != o.Size {
+		return nil, f.explain(errors.New("its index does not suit its schema"))
+	}
+	f.setExtents(slices.Repeat([]extent{{claims: claims{valued: true}, uncounted: true, least: math.MinInt64, most: math.MaxInt64}}, len(f.Schema.Leaves)))
+	return f, nil
+}
+
+// addBareGroups takes the groups of an index, which begin at some offset. It returns where they end.
+func (f *File) addBareGroups(in *mem.Cursor, codec format.CompressionCodec, at int64) (end int64) {
 	for len(in.Rest) > 0 && !in.Failed {
 		g, chunks := Group{First: f.Rows, Rows: in.Number(), Offset: at}, make([]chunk, len(f.Schema.Leaves))
 		for i := range chunks {
@@ -86,9 +94,5 @@ func OpenBare(s store.Store, o store.Object, schema *columnar.Schema, index []by
 		g.End, g.Bytes, g.chunks = at, at-g.Offset, packChunks(chunks)
 		f.Groups, f.Rows, f.Footprint = append(f.Groups, g), f.Rows+g.Rows, f.Footprint+int64(len(chunks))*int64(unsafe.Sizeof(chunk{}))
 	}
-	if in.Failed || at != o.Size {
-		return nil, f.explain(errors.New("its index does not suit its schema"))
-	}
-	f.setExtents(slices.Repeat([]extent{{claims: claims{valued: true}, uncounted: true, least: math.MinInt64, most: math.MaxInt64}}, len(f.Schema.Leaves)))
-	return f, nil
+	return at
 }

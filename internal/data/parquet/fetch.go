@@ -27,14 +27,17 @@ type fetcher struct {
 	leaves        []int
 	window, waste int64
 	least         int64 // of a column's window: see leastWindow
+	atOnce        int   // columns that wait for the store together
 	exact         bool  // see ReadOptions
+	// spare is the window that each column may have in the room which the pages leave. Only the Reader's columns use it.
+	spare int64
 }
 
 const (
 	smallestFetch  = 16 << 10
-	cheapFetch     = 512 << 10 // costs about as much in waiting as in bytes, so is not worth avoiding
-	columnsAtOnce  = 8
-	windowsAtOnce  = 4 // of one column: one in hand, one on its way, and the first of the next row groups
+	cheapFetch     = 512 << 10      // costs about as much in waiting as in bytes, so is not worth avoiding
+	worthHopping   = cheapFetch / 8 // a smaller page takes less time to fetch than a request for the next header
+	windowsAtOnce  = 4              // of one column: one in hand, one on its way, and the first of the next row groups
 	largestIndexes = 16 << 20
 	// These are for ReadOptions.Near.
 	nearWindow, nearColumnWindow = 2 << 20, 512 << 10
@@ -44,6 +47,12 @@ const (
 func leastWindow(columns, pageBytes int) int64 {
 	const headerBytes = 128
 	return int64(min(max(pageBytes/8/windowsAtOnce/max(columns, 1), headerBytes), smallestFetch))
+}
+
+// columnsAtOnce returns how many columns may wait for the store together. Each passes a few hundred KB through memory that is not counted.
+func columnsAtOnce(pageBytes int) int {
+	const least, most, roomForEach = 8, 32, 1 << 20 // A worker has no more connections than the most.
+	return min(max(pageBytes/roomForEach, least), most)
 }
 
 // A future waits for the result of work in the background.
@@ -85,8 +94,7 @@ func (p *part) release() {
 		mem.Put(b.data)
 	}
 	for _, s := range p.streams {
-		mem.Put(s.held)
-		mem.Put(s.joined)
+		s.release()
 	}
 }
 
@@ -105,7 +113,7 @@ func (f *fetcher) startPart(group int) future[*part] {
 			p.blocks = f.runs(f.file.Groups[group:end])
 		}
 		var requests errgroup.Group
-		requests.SetLimit(columnsAtOnce)
+		requests.SetLimit(f.atOnce)
 		for i := range p.blocks {
 			requests.Go(func() (err error) {
 				p.blocks[i].data, err = f.file.fetch(f.ctx, p.blocks[i].span)
@@ -184,7 +192,7 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 	}
 	p := &part{end: group + 1, streams: make([]*pageStream, len(f.leaves))}
 	var columns errgroup.Group
-	columns.SetLimit(columnsAtOnce)
+	columns.SetLimit(f.atOnce)
 	for i, leaf := range f.leaves {
 		c := new(g.chunk(leaf))
 		s := &pageStream{fetcher: f, file: f.file, chunk: c, spans: []span{c.span}}
@@ -196,19 +204,22 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 			} else if pages := indexes[i]; len(pages) > 0 {
 				s.seekByIndex(c, pages, from, to, g.Rows)
 			} else {
-				if f.file.Schema.Leaves[leaf].MaxRep == 0 && g.portion(c.size(), from) > 4*cheapFetch {
-					err = s.seekByHeaders(c, from)
-				}
-				s.expected = g.portion(c.size(), to-s.firstRow) + smallestFetch
+				// In a repeated column a header does not tell the rows, so there hopping is no use.
+				s.hops = f.file.Schema.Leaves[leaf].MaxRep == 0 && g.portion(c.size(), from) > f.worthSeeking()
+				s.expected = g.portion(c.size(), to) + smallestFetch
 			}
 			if err == nil {
-				s.prefetch()
-				_, err = s.ahead()
+				err = s.begin()
 			}
 			return err
 		})
 	}
 	return p, columns.Wait()
+}
+
+// worthSeeking returns how many bytes of a column must lie before the wanted rows for hopping to be tried.
+func (f *fetcher) worthSeeking() int64 {
+	return max(4*cheapFetch/int64(len(f.leaves)), 2*worthHopping)
 }
 
 // pageIndexes returns where each chosen column's pages are, if the file says and only some rows are wanted.

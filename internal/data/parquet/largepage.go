@@ -99,7 +99,7 @@ func (v *streamedValues) skip(n, width int) error {
 
 // readStrings holds a step to the room that there is for pages, since the longest values may all lie together.
 func (v *streamedValues) readStrings(dst *columnar.Column, n int) error {
-	for room := *v.column.room + v.column.holding; n > 0; {
+	for room := v.column.claim.spare(); n > 0; {
 		head, err := v.strings.Peek(4)
 		if err != nil {
 			return err

@@ -25,6 +25,10 @@ type pageStream struct {
 	window   int64
 	expected int64 // bytes that will probably be wanted; any more are fetched on demand
 	ahead    future[[]byte]
+	// A stream hops from header to header until it comes to a page that is wanted. It asks for stride bytes at a time, and none ahead.
+	hops   bool
+	stride int64
+	links  []link // of recuts
 
 	view   []byte // the next bytes, in held or in joined
 	rest   []byte // those after them, in held
@@ -55,38 +59,64 @@ func (s *pageStream) seekByIndex(c *chunk, pages []format.PageLocation, from, to
 	}
 }
 
-// seekByHeaders hops from header to header up to the page that holds a row.
-// In a repeated column a header does not tell the rows, so there it is no use.
-func (s *pageStream) seekByHeaders(c *chunk, row int64) error {
-	probe := newProbe(s.fetcher.ctx, s.file, c.span)
-	defer func() { mem.Put(probe.held) }()
-	dictionary, at := span{c.from, c.from}, c.from
-	for {
-		h, n, err := probe.probeHeader()
-		if err != nil {
-			return err
-		}
-		slots := int64(pageSlots(&h))
-		if slots < 0 || s.firstRow+slots > row {
-			s.narrow(dictionary, span{at, c.to})
-			return nil
-		}
-		size := int64(h.CompressedPageSize)
-		s.firstRow, at = s.firstRow+slots, at+int64(n)+size
-		if h.Type == format.DictionaryPage {
-			dictionary.to = at
-		}
+// begin waits for the first bytes.
+func (s *pageStream) begin() error {
+	if s.hops {
+		s.stride = probeBytes
+		s.request(s.stride)
+	} else {
+		s.request(min(s.window, s.expected))
+	}
+	_, err := s.ahead()
+	return err
+}
+
+func (s *pageStream) release() {
+	mem.Put(s.held)
+	mem.Put(s.joined)
+}
+
+// pass leaves out the next n bytes, and fetches none of them that it has not asked for.
+func (s *pageStream) pass(n int) error {
+	if s.stride = probeBytes; s.hops && n < worthHopping {
+		s.stride = min(s.wide(), 8*max(int64(n), smallestFetch))
+	}
+	for n > len(s.view) {
+		n, s.view, s.rest = n-len(s.view), s.rest, nil
 		switch {
-		case at >= c.to:
-			return errCutPage
-		case size < int64(len(probe.view)):
-			probe.view = probe.view[size:]
-		default:
-			probe.view, probe.rest, probe.spans, probe.window = nil, nil, []span{{at, c.to}}, 0
-			if size < cheapFetch/8 { // small pages are cheaper to read than to hop over
-				probe.window = cheapFetch
+		case len(s.view) > 0:
+		case s.ahead != nil:
+			if err := s.receive(); err != nil {
+				return err
 			}
+		case len(s.spans) == 0:
+			return errCutPage
+		default:
+			n -= int(s.cut(min(int64(n), s.spans[0].size())).size())
 		}
+	}
+	s.view = s.view[n:]
+	return nil
+}
+
+// putOff is pass for the bytes that lie at some offset in the chunk. It returns a stream that can still read them.
+func (s *pageStream) putOff(offset, n int) (*pageStream, error) {
+	later := &pageStream{fetcher: s.fetcher, file: s.file, view: s.view[:min(n, len(s.view))]}
+	if from := s.chunk.from + int64(offset); s.fetcher != nil {
+		later.held = append(mem.Get(len(later.view))[:0], later.view...)
+		later.view, later.chunk = later.held, &chunk{span: span{from, from + int64(n)}}
+		if len(later.view) < n {
+			later.spans = []span{{from + int64(len(later.view)), later.chunk.to}}
+		}
+	}
+	return later, s.pass(n)
+}
+
+// unfetch frees what a stream that was put off has in hand.
+func (s *pageStream) unfetch() {
+	if s.held != nil {
+		mem.Put(s.held)
+		s.held, s.view, s.spans = nil, nil, []span{s.chunk.span}
 	}
 }
 
@@ -95,16 +125,7 @@ const probeBytes = 1 << 10
 
 // newProbe returns a stream that fetches nothing ahead, for reading only headers.
 func newProbe(ctx context.Context, f *File, s span) *pageStream {
-	return &pageStream{fetcher: &fetcher{ctx: ctx, least: probeBytes}, file: f, spans: []span{s}}
-}
-
-func (s *pageStream) probeHeader() (format.PageHeader, int, error) {
-	if len(s.view) == 0 {
-		if err := s.need(probeBytes); err != nil {
-			return format.PageHeader{}, 0, err
-		}
-	}
-	return s.header()
+	return &pageStream{fetcher: &fetcher{ctx: ctx}, file: f, spans: []span{s}, hops: true, stride: probeBytes}
 }
 
 func (s *pageStream) narrow(dictionary, data span) {
@@ -129,23 +150,42 @@ func pageSlots(h *format.PageHeader) int {
 	}
 }
 
+// wide returns the bytes that it fetches at a time.
+func (s *pageStream) wide() int64 { return max(s.window, s.fetcher.spare) }
+
 func (s *pageStream) prefetch() {
-	if len(s.spans) > 0 && s.expected > 0 {
-		s.request(min(s.window, s.expected))
+	if len(s.spans) > 0 && s.expected > 0 && !s.hops {
+		s.request(min(s.wide(), s.expected))
 	}
 }
 
-func (s *pageStream) request(size int64) {
+// cut takes the next bytes from those that are not asked for yet.
+func (s *pageStream) cut(size int64) span {
 	next := s.spans[0]
-	if next.size() > size+size/4 { // rather than leave a scrap for another request
+	if next.size() > size {
 		next.to = next.from + size
 		s.spans[0].from = next.to
 	} else {
 		s.spans = s.spans[1:]
 	}
 	s.expected -= next.size()
-	f, file := s.fetcher, s.file
+	return next
+}
+
+func (s *pageStream) request(size int64) {
+	if rest := s.spans[0].size(); rest <= size+size/4 { // rather than leave a scrap for another request
+		size = rest
+	}
+	f, file, next := s.fetcher, s.file, s.cut(size)
 	s.ahead = start(&f.running, func() ([]byte, error) { return file.fetch(f.ctx, next) })
+}
+
+// receive makes the window that was asked for the rest. Nothing may refer to the one before.
+func (s *pageStream) receive() (err error) {
+	mem.Put(s.held)
+	s.held, err = s.ahead()
+	s.rest, s.ahead = s.held, nil
+	return err
 }
 
 // more reports whether there are bytes beyond the view.
@@ -154,12 +194,12 @@ func (s *pageStream) more() bool { return len(s.rest) > 0 || s.ahead != nil || l
 func (s *pageStream) ended() bool { return len(s.view) == 0 && !s.more() }
 
 // need makes the view n bytes long or more, unless the stream ends first.
-func (s *pageStream) need(n int) (err error) {
+func (s *pageStream) need(n int) error {
 	if len(s.view) >= n || !s.more() {
 		return nil
 	}
-	if n > cap(s.joined) {
-		larger := append(mem.Get(n)[:0], s.view...)
+	if n+probeBytes > cap(s.joined) {
+		larger := append(mem.Get(n + probeBytes)[:0], s.view...)
 		mem.Put(s.joined)
 		s.joined = larger
 	} else {
@@ -167,7 +207,7 @@ func (s *pageStream) need(n int) (err error) {
 	}
 	for len(s.joined) < n && s.more() {
 		missing := int64(n - len(s.joined))
-		if len(s.rest) == 0 && s.ahead == nil && s.outgrown(missing) {
+		if len(s.rest) == 0 && s.ahead == nil && missing > s.wide() {
 			if err := s.fetchJoined(missing); err != nil {
 				return err
 			}
@@ -175,15 +215,14 @@ func (s *pageStream) need(n int) (err error) {
 		}
 		if len(s.rest) == 0 {
 			if s.ahead == nil {
-				s.request(min(max(s.window, cheapFetch), max(missing+s.fetcher.least, min(s.window, cheapFetch))))
+				s.request(max(missing+probeBytes, s.onDemand()))
 			}
-			mem.Put(s.held)
-			s.held, err = s.ahead()
-			if err != nil {
+			// A small first window is followed once its header has told how much the first page needs.
+			follows := s.held != nil || s.window >= 2*worthHopping
+			if err := s.receive(); err != nil {
 				return err
 			}
-			s.rest, s.ahead = s.held, nil
-			if !s.outgrown(missing - int64(len(s.rest))) {
+			if follows && missing-int64(len(s.rest)) <= s.wide() {
 				s.prefetch()
 			}
 		}
@@ -198,31 +237,36 @@ func (s *pageStream) need(n int) (err error) {
 	return nil
 }
 
-// outgrown reports whether so many bytes would take several windows that are not worth a request each.
-func (s *pageStream) outgrown(missing int64) bool {
-	return s.fetcher.least < smallestFetch && missing > s.window
+// onDemand returns how many bytes to ask for when some are needed that were not asked for ahead.
+func (s *pageStream) onDemand() int64 {
+	switch {
+	case s.hops:
+		return s.stride
+	case s.expected > 0:
+		return min(s.wide(), s.expected)
+	}
+	return min(s.wide(), s.fetcher.worthSeeking(), cheapFetch)
 }
 
-// fetchJoined adds up to n bytes to joined, in one request.
+// fetchJoined adds the rest of a page that is larger than a window to joined, in one request, which brings the next header too.
+// So the next such page takes one request as well, and nothing is fetched ahead.
 func (s *pageStream) fetchJoined(n int64) error {
-	next := &s.spans[0]
-	n = min(n, next.size())
-	if err := s.file.store.ReadAt(s.fetcher.ctx, s.file.object, mem.Extend(&s.joined, int(n)), next.from); err != nil {
+	next := s.cut(n + probeBytes)
+	if err := s.file.store.ReadAt(s.fetcher.ctx, s.file.object, mem.Extend(&s.joined, int(next.size())), next.from); err != nil {
 		return fetchError{err}
 	}
-	next.from, s.expected = next.from+n, s.expected-n
-	if next.size() == 0 {
-		s.spans = s.spans[1:]
-	}
-	s.prefetch()
 	return nil
 }
 
 // forget lets go of the last page, if that had a buffer to itself.
 func (s *pageStream) forget() {
-	if len(s.view) == 0 {
-		mem.Put(s.joined)
+	if page := s.joined; len(s.view) == 0 {
 		s.view, s.joined = nil, nil
+		mem.Put(page)
+	} else if len(s.rest) == 0 && len(s.view) <= probeBytes && len(page) > 0 { // The next header may be in it.
+		s.joined = append(mem.Get(2 * probeBytes)[:0], s.view...)
+		s.view = s.joined
+		mem.Put(page)
 	}
 }
 
@@ -244,6 +288,7 @@ func (s *pageStream) header() (h format.PageHeader, n int, err error) {
 		return h, 0, fmt.Errorf("a page's header is damaged: %w", err)
 	}
 	s.view = s.view[n:]
+	s.enterLink(int64(n) + int64(h.CompressedPageSize))
 	return h, n, nil
 }
 

@@ -16,15 +16,16 @@ type columnReader struct {
 	in          *pageStream
 	unopened    int64 // slots in later pages, at most
 	dictionary  dictionaryValues
-	sharedBytes int  // the pages of a smaller dictionary become dictionary vectors
-	lends       bool // see ReadOptions.Lends
-	wholePage   int  // a larger one is expanded as it is read, if it can be
-	room        *int // bytes left for the pages of all the Reader's columns
-	exact       bool // see exactWriters
-	spareBlock  bool // see repeatsIndexes
-	limited     bool // by ReadOptions.PageBytes
+	putOff      *laterPage // the dictionary's, until a page needs it
+	mayPutOff   bool       // the next page is the first of a file's chunk, whose first row is not wanted
+	sharedBytes int        // the pages of a smaller dictionary become dictionary vectors
+	lends       bool       // see ReadOptions.Lends
+	wholePage   int        // a larger one is expanded as it is read, if it can be
+	exact       bool       // see exactWriters
+	spareBlock  bool       // see repeatsIndexes
+	limited     bool       // by ReadOptions.PageBytes
 	row         *rowSize
-	holding     int // this one's part of what is taken
+	claim       claim
 	overhead    int // what it takes beside its pages, unless it is the Reader's only column
 
 	// The open page.
@@ -50,10 +51,16 @@ type rowSize struct{ taken, limit int }
 
 var errLevel = errors.New("a nesting level is out of range")
 
-func (c *columnReader) start(chunk *chunk, in *pageStream) {
+func (c *columnReader) start(chunk *chunk, in *pageStream, fromStart bool) {
 	c.chunk, c.in, c.unopened, c.left, c.nextReps = chunk, in, chunk.slots, 0, nil
-	c.values = nil
+	c.values, c.putOff, c.mayPutOff = nil, nil, !fromStart && in.links == nil
 	c.dictionary.release(c.leaf)
+}
+
+// mayWait reports whether its next rows may need bytes from the store.
+func (c *columnReader) mayWait() bool {
+	_, isStreamed := c.values.(*streamedValues)
+	return (c.left == 0 || isStreamed || c.leaf.MaxRep > 0) && (c.in.more() || c.putOff != nil)
 }
 
 // finish checks that the row group's last row was the column's too.
@@ -68,6 +75,9 @@ func (c *columnReader) skip(rows int64) error {
 	if rows == 0 {
 		return nil
 	}
+	shared := c.row // Other columns are skipping other rows.
+	c.row = &rowSize{limit: shared.limit}
+	defer func() { c.row = shared }()
 	skipPages := c.nextPage
 	if c.leaf.MaxRep > 0 {
 		skipPages = c.skipLists
@@ -81,7 +91,7 @@ func (c *columnReader) skip(rows int64) error {
 			return err
 		}
 		if c.skipper() == nil || c.leaf.MaxRep > 0 {
-			const room = 1 << 20
+			const room = 256 << 10
 			step, _ = fit(func(_, rows int) int { return c.sizeOf(rows, room) }, 0, step, room)
 		} else {
 			step = int(min(rows, int64(c.left)))

@@ -9,6 +9,8 @@ import (
 	"math"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/rare"
@@ -30,6 +32,9 @@ type ReadOptions struct {
 	ColumnBytes int
 	// Exceeding, if not nil, is called before a Reader takes twice PageBytes, for a page that is larger than that.
 	Exceeding func()
+	// Spill, if not nil, begins a place for rows. Past PageBytes, a Reader then fetches each row twice, and not its pages for every few rows.
+	// It is off because only the caller has such a place. Set it in a worker. See journal/wide-row-groups.md.
+	Spill func(context.Context) Spill
 	// Crowded leaves several columns only half of PageBytes. One that is read by itself has as much as ever.
 	// It helps a shuffle of very many columns to fit a small worker; that gain was not measured by itself. It is off because
 	// reading may be slower. The planner turns it on for such a shuffle. See journal/bugs/wide-table-kills-small-workers.md.
@@ -82,6 +87,7 @@ type Reader struct {
 	group     int
 	rowBytes  int // in the last step
 	longRow   rowSize
+	room      *pageRoom
 	part      *part
 	ahead     future[*part]
 	slab      *slab  // in place of columns, once their pages have proved too large
@@ -103,7 +109,7 @@ func (f *File) read(ctx context.Context, from, to int64, leaves []int, o ReadOpt
 	if o.Near {
 		r.fetcher.window = min(r.fetcher.window, max(nearWindow, nearColumnWindow*int64(len(leaves))))
 	}
-	r.fetcher.least = leastWindow(len(leaves), o.room(len(leaves)))
+	r.fetcher.least, r.fetcher.atOnce = leastWindow(len(leaves), o.room(len(leaves))), columnsAtOnce(o.room(len(leaves)))
 	r.fetcher.ctx, r.fetcher.cancel = context.WithCancel(ctx)
 	if from < 0 || from > to || to > f.Rows {
 		r.err = fmt.Errorf("%s has no rows %d to %d", f.URL(), from, to)
@@ -122,13 +128,13 @@ func (r *Reader) begin() {
 // makeColumns waits for the first batch, since those of a wide table are large and several Readers may be fetching ahead.
 func (r *Reader) makeColumns(wholePages bool) {
 	f, room := r.fetcher.file, r.options.room(len(r.fetcher.leaves))
-	r.longRow = rowSize{limit: r.options.RowBytes}
+	r.longRow, r.room = rowSize{limit: r.options.RowBytes}, newPageRoom(room)
 	r.columns = make([]columnReader, len(r.fetcher.leaves))
 	for i, leaf := range r.fetcher.leaves {
 		c := &r.columns[i]
 		c.row, c.limited, c.lends = &r.longRow, r.options.PageBytes > 0, r.options.Lends
 		c.exact, c.spareBlock = isExact(f.Writer), repeatsIndexes(f.Writer)
-		c.leaf, c.room, c.wholePage = &f.Schema.Leaves[leaf], &room, min(largePage, room/len(r.columns)/2)
+		c.leaf, c.claim.room, c.wholePage = &f.Schema.Leaves[leaf], r.room, min(largePage, room/len(r.columns)/2)
 		if len(r.columns) > 1 { // It adds up, and the columns can be read one at a time instead.
 			c.overhead = columnBytes + windowsAtOnce*int(r.fetcher.least)
 		}
@@ -229,12 +235,13 @@ func (r *Reader) fillInSteps(b *columnar.Batch) error {
 		step, err := r.nextStep(int(min(int64(rows), r.stop-r.row)), max(bytes, r.options.BatchBytes/4))
 		if err == nil {
 			r.longRow.taken = 0
-			err = r.each(func(c *columnReader, i int) error { return c.read(&b.Columns[i], step) })
+			// The columns of a single row share its limit, so they take turns.
+			err = r.pass(step > 1, func(c *columnReader, i int) error { return c.read(&b.Columns[i], step) })
 		}
 		r.row += int64(step)
 		g := &r.fetcher.file.Groups[r.group]
 		if err == nil && r.row == g.First+g.Rows {
-			err = r.each(func(c *columnReader, _ int) error { return c.finish() })
+			err = r.pass(true, func(c *columnReader, _ int) error { return c.finish() })
 			r.group++
 		}
 		if err != nil {
@@ -257,8 +264,12 @@ func (r *Reader) fillInSteps(b *columnar.Batch) error {
 // that, since among hundreds there is always one whose next value is long.
 func (r *Reader) nextStep(limit, room int) (step int, err error) {
 	guess := func() int { return min(max(room/(r.rowBytes+r.rowBytes/8+1), 1), limit) }
+	if err := r.pass(true, func(c *columnReader, _ int) error { return c.advance() }); err != nil {
+		return 0, err
+	}
+	r.widen(r.room.left)
 	step = guess()
-	err = r.each(func(c *columnReader, _ int) (err error) {
+	err = r.pass(false, func(c *columnReader, _ int) (err error) {
 		step, err = c.ready(step)
 		return err
 	})
@@ -299,13 +310,40 @@ func (r *Reader) reserve(b *columnar.Batch, size int) {
 	}
 }
 
-func (r *Reader) each(do func(c *columnReader, i int) error) error {
-	for i := range r.columns {
+// pass does something for each column. Those that may wait for the store do so together, if that is allowed:
+// a request takes tens of milliseconds, and there may be hundreds of columns.
+func (r *Reader) pass(together bool, do func(c *columnReader, i int) error) error {
+	named := func(i int) error {
 		if err := do(&r.columns[i], i); err != nil {
 			return fmt.Errorf("in column %q near row %d, %w", r.columns[i].leaf.Name(), r.row, err)
 		}
+		return nil
 	}
-	return nil
+	var err error
+	if together && r.part.streams != nil && !r.options.Near && len(r.columns) > 1 {
+		err = r.waitTogether(named)
+	} else {
+		for i := 0; i < len(r.columns) && err == nil; i++ {
+			err = named(i)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.room.endPass(r.columns)
+}
+
+func (r *Reader) waitTogether(do func(column int) error) (err error) {
+	waiting, failed := errgroup.WithContext(context.Background())
+	waiting.SetLimit(r.fetcher.atOnce)
+	for i := 0; i < len(r.columns) && err == nil && failed.Err() == nil; i++ {
+		if r.columns[i].mayWait() {
+			waiting.Go(func() error { return do(i) })
+		} else {
+			err = do(i)
+		}
+	}
+	return cmp.Or(waiting.Wait(), err)
 }
 
 func (r *Reader) enterGroup() (err error) {
@@ -325,17 +363,35 @@ func (r *Reader) enterGroup() (err error) {
 	}
 	g := &groups[r.group]
 	r.stop = min(r.fetcher.to, g.First+g.Rows)
-	return r.each(func(c *columnReader, i int) error {
+	spare := r.options.room(len(r.columns))
+	for i := range r.columns {
 		in := r.part.stream(i, new(g.chunk(r.fetcher.leaves[i])))
-		c.start(in.chunk, in)
-		return c.skip(r.row - g.First - in.firstRow)
-	})
+		r.columns[i].start(in.chunk, in, r.row == g.First)
+		spare -= in.chunk.usualPages()
+	}
+	r.widen(spare)
+	if r.row > g.First {
+		return r.pass(true, func(c *columnReader, _ int) error { return c.skip(r.row - g.First - c.in.firstRow) })
+	}
+	for i := 0; i < len(r.columns) && err == nil && r.part.streams != nil; i++ {
+		err = r.columns[i].reserveFirst()
+	}
+	return err
+}
+
+// widen gives the columns' windows two thirds of some room that their pages leave, as far as larger ones save time.
+func (r *Reader) widen(spare int) {
+	if r.options.PageBytes > 0 && !r.options.Near {
+		r.fetcher.spare = int64(min(spare/3/len(r.columns), cheapFetch))
+	}
 }
 
 // Close stops fetching. It must be called.
 func (r *Reader) Close() {
 	r.fetcher.cancel()
-	r.release()
+	if r.release(); r.slab != nil {
+		r.slab.spilled.closeAhead()
+	}
 	r.slab, r.err = nil, cmp.Or(r.err, io.ErrClosedPipe)
 }
 

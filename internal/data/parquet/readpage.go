@@ -2,7 +2,6 @@ package parquet
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/columnar/codec"
 	"lockstep/internal/data/columnar/mem"
+	"lockstep/internal/data/columnar/safethrift"
 	"lockstep/internal/data/parquet/internal/rle"
 )
 
@@ -23,7 +23,7 @@ var (
 )
 
 // nextPage opens the next data page that has values, unless the column has
-// ended. It passes over pages of up to *skip slots in all without expanding them.
+// ended. It passes over pages of up to *skip slots in all without fetching them.
 func (c *columnReader) nextPage(skip *int64) error {
 	if v, ok := c.values.(*streamedValues); ok && c.left == 0 {
 		if err := v.close(); err != nil {
@@ -31,7 +31,9 @@ func (c *columnReader) nextPage(skip *int64) error {
 		}
 	}
 	for c.left == 0 && c.unopened > 0 && !c.in.ended() {
-		h, _, err := c.in.header()
+		mayPutOff := c.mayPutOff
+		c.mayPutOff = false
+		h, headerBytes, err := c.in.header()
 		if err != nil {
 			return err
 		}
@@ -46,34 +48,109 @@ func (c *columnReader) nextPage(skip *int64) error {
 			c.in.promised = c.in.promised[1:]
 		}
 		c.unopened -= int64(slots)
-		if int64(slots) > *skip && c.streams(&h) {
-			c.left = slots
-			return cmp.Or(c.reserve(streamBytes(c.chunk.codec), 0), c.openStreamed(&h))
-		}
-		if err := c.reserve(int(h.UncompressedPageSize), int(h.CompressedPageSize)); err != nil {
-			return err
-		}
-		body, err := c.in.take(int(h.CompressedPageSize))
-		if err != nil {
-			return err
-		}
-		switch {
-		case h.CRC != 0 && uint32(h.CRC) != crc32.ChecksumIEEE(body):
-			err = errors.New("a page does not match its checksum")
-		case h.Type == format.DictionaryPage:
-			err = c.openDictionary(&h, body)
-		case int64(slots) <= *skip:
+		switch size := int(h.CompressedPageSize); {
+		case h.Type == format.DictionaryPage && mayPutOff && size > largeDictionary:
+			c.putOff = &laterPage{header: h}
+			c.putOff.in, err = c.in.putOff(headerBytes, size)
+		case h.Type != format.DictionaryPage && int64(slots) <= *skip:
 			*skip -= int64(slots)
-		case h.Type == format.DataPage:
-			c.left, err = slots, c.openV1(&h, body)
+			err = c.in.pass(size)
 		default:
-			c.left, err = slots, c.openV2(&h, body)
+			err = c.openPage(&h)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Most writers give up a dictionary at 1 MB, and rows from the middle of a chunk then do not need it. So one that
+// takes longer to fetch than another request does is put off.
+const largeDictionary = 64 << 10
+
+// A laterPage is one whose bytes have been passed over.
+type laterPage struct {
+	header format.PageHeader
+	in     *pageStream
+}
+
+func usesDictionary(h *format.PageHeader) bool {
+	e := h.DataPageHeader.V.Encoding
+	if h.Type == format.DataPageV2 {
+		e = h.DataPageHeaderV2.V.Encoding
+	}
+	return e == format.RLEDictionary || e == format.PlainDictionary
+}
+
+// reserveFirst reserves what the chunk's first page will, so that pages which do not fit together are not fetched to find that out.
+func (c *columnReader) reserveFirst() error {
+	if err := c.in.need(1); err != nil {
+		return err
+	}
+	var h format.PageHeader
+	switch _, err := safethrift.Decode(c.in.view, &h); {
+	case err != nil || int64(h.UncompressedPageSize) > c.chunk.expanded || h.Type != format.DictionaryPage && pageSlots(&h) <= 0:
+		return nil // nextPage will see to it.
+	case c.streams(&h):
+		return c.reserve(streamBytes(c.chunk.codec), 0)
+	default:
+		return c.reserve(int(h.UncompressedPageSize), 0)
+	}
+}
+
+// openPage opens the one whose header has just been taken.
+func (c *columnReader) openPage(h *format.PageHeader) error {
+	if h.Type == format.DictionaryPage {
+		c.putOff = nil
+		return c.openWhole(h, c.in)
+	}
+	if later := c.putOff; later != nil && usesDictionary(h) {
+		c.putOff = nil
+		err := c.openWhole(&later.header, later.in)
+		if later.in.release(); err != nil {
+			return err
+		}
+	} else if later != nil {
+		later.in.unfetch()
+	}
+	if c.in.hops = false; !c.streams(h) {
+		return c.openWhole(h, c.in)
+	}
+	c.left = pageSlots(h)
+	if err := c.reserve(streamBytes(c.chunk.codec), 0); err != nil {
+		return err
+	}
+	return c.openStreamed(h)
+}
+
+func (c *columnReader) openWhole(h *format.PageHeader, in *pageStream) error {
+	size := int(h.CompressedPageSize)
+	if err := c.reserve(int(h.UncompressedPageSize), size); err != nil {
+		return err
+	}
+	if size > len(in.view) && in.more() {
+		done, err := c.claim.room.admit(in.fetcher.ctx, size)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
+	body, err := in.take(size)
+	switch {
+	case err != nil:
+	case h.CRC != 0 && uint32(h.CRC) != crc32.ChecksumIEEE(body):
+		err = errors.New("a page does not match its checksum")
+	case h.Type == format.DictionaryPage:
+		err = c.openDictionary(h, body, in)
+	case h.Type == format.DataPage:
+		c.left = pageSlots(h)
+		err = c.openV1(h, body)
+	default:
+		c.left = pageSlots(h)
+		err = c.openV2(h, body)
+	}
+	return err
 }
 
 // reserve makes sure that the reader has room for a page once it is expanded, and
@@ -83,11 +160,7 @@ func (c *columnReader) reserve(expanded, compressed int) error {
 	if c.overhead > 0 {
 		holding += c.overhead + columnar.OffsetSize*len(c.dictionary.entries.Offsets) + len(c.reps)
 	}
-	*c.room, c.holding = *c.room+c.holding-holding, holding
-	if *c.room < compressed*mem.Bit(c.chunk.codec != format.Uncompressed) {
-		return ErrLargePages
-	}
-	return nil
+	return c.claim.hold(holding, compressed*mem.Bit(c.chunk.codec != format.Uncompressed))
 }
 
 func (c *columnReader) expand(body []byte, size int) (_ []byte, err error) {
@@ -104,13 +177,13 @@ func (c *columnReader) expand(body []byte, size int) (_ []byte, err error) {
 	return c.expanded, err
 }
 
-func (c *columnReader) forgetCompressed() {
+func (c *columnReader) forgetCompressed(in *pageStream) {
 	if c.chunk.codec != format.Uncompressed {
-		c.in.forget()
+		in.forget()
 	}
 }
 
-func (c *columnReader) openDictionary(h *format.PageHeader, body []byte) error {
+func (c *columnReader) openDictionary(h *format.PageHeader, body []byte, in *pageStream) error {
 	data, err := c.expand(body, int(h.UncompressedPageSize))
 	if err != nil {
 		return err
@@ -123,7 +196,7 @@ func (c *columnReader) openDictionary(h *format.PageHeader, body []byte) error {
 		return errShortPage
 	}
 	d.release(c.leaf)
-	c.forgetCompressed()
+	c.forgetCompressed(in)
 	if c.leaf.Physical == format.Boolean {
 		return newPlain(c.leaf, data).read(&d.entries, entries)
 	}
@@ -150,7 +223,7 @@ func (c *columnReader) openV1(h *format.PageHeader, body []byte) error {
 	if err != nil {
 		return err
 	}
-	c.forgetCompressed()
+	c.forgetCompressed(c.in)
 	in, page := mem.Cursor{Rest: data}, &h.DataPageHeader.V
 	if e := page.DefinitionLevelEncoding; c.leaf.MaxDef > 0 && e > format.ByteStreamSplit {
 		return fmt.Errorf("a page's levels have %s", nameEncoding(e))

@@ -5,7 +5,7 @@ package parquet
 //
 //	recut:  parts, index
 //	part:   a chunk of its own, which may have a dictionary
-//	index:  codec, which is the same for all of a chunk's recuts, and for each part its rows and its bytes, as varints
+//	index:  codec, and for each part its rows and its bytes, as varints
 
 import (
 	"context"
@@ -53,7 +53,7 @@ func (f *File) LeastFetch(ctx context.Context, g *Group, leaf int) (bytes int64,
 		return c.size(), nil
 	}
 	for range 2 {
-		h, n, err := newProbe(ctx, f, span{c.from + bytes, c.to}).probeHeader()
+		h, n, err := newProbe(ctx, f, span{c.from + bytes, c.to}).header()
 		if err != nil {
 			return 0, f.explain(err)
 		}
@@ -182,7 +182,8 @@ func (s *pageStream) seekInRecuts(chain recutChain, from, to int64) error {
 			return err
 		}
 		in := mem.Cursor{Rest: index}
-		for s.chunk.codec = format.CompressionCodec(in.Number()); len(in.Rest) > 0 && !in.Failed && row < to; {
+		codec := format.CompressionCodec(in.Number())
+		for len(in.Rest) > 0 && !in.Failed && row < to {
 			rows, bytes := in.Number(), in.Number()
 			if row <= from {
 				s.firstRow = row
@@ -193,7 +194,23 @@ func (s *pageStream) seekInRecuts(chain recutChain, from, to int64) error {
 			row, at = row+rows, at+bytes
 		}
 		mem.Put(index)
-		s.spans, s.expected = append(s.spans, wanted), s.expected+wanted.size()
+		s.spans, s.links, s.expected = append(s.spans, wanted), append(s.links, link{wanted.size(), codec}), s.expected+wanted.size()
 	}
 	return nil
+}
+
+// A link is what is left of one recut in a stream. Workers of different sizes may have written a chunk's, with different codecs.
+type link struct {
+	bytes int64
+	codec format.CompressionCodec
+}
+
+// enterLink gives the chunk the codec of the next page, which takes so many bytes.
+func (s *pageStream) enterLink(bytes int64) {
+	if len(s.links) > 1 && s.links[0].bytes <= 0 {
+		s.links = s.links[1:]
+	}
+	if len(s.links) > 0 {
+		s.chunk.codec, s.links[0].bytes = s.links[0].codec, s.links[0].bytes-bytes
+	}
 }

@@ -123,3 +123,18 @@ func TestReadersThatShareOnePageFetchItsRecutAboutOnce(t *testing.T) {
 		}
 	}
 }
+
+// A job may be resumed between two rounds of recutting, on workers whose memory calls for another codec.
+func TestRecutsOfOneChunkMayHaveDifferentCodecs(t *testing.T) {
+	s, b := fourColumns(true, 8)
+	f := open(t, write(t, s, WriteOptions{}, b))
+	for leaf := range s.Leaves {
+		for i, codec := range []Codec{Snappy, Zstd, Uncompressed, Snappy} {
+			var out firstRecut
+			_ = f.WriteRecuts(t.Context(), Stretch{f.Groups[0].chunkID(leaf), float64(i) / 10, float64(i+1) / 10}, &out, ReadOptions{}, codec)
+			f = f.WithRecut(out.recut, &memoryStore{data: out.Bytes()})
+		}
+	}
+	from, to := f.Groups[0].Rows/20, f.Groups[0].Rows/3
+	ct.SameRows(t, readRows(t, f, from, to, ReadOptions{Window: 1 << 14, Waste: 1}), ct.Spell(b)[from:to])
+}

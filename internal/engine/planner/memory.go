@@ -145,7 +145,7 @@ func (p *step) firstLookupRoom() int64 {
 	return p.roomsBeside(estimated).lookup
 }
 
-// Each wave costs two all-to-alls. Input that is still too large with so many is read as it is needed.
+// Each wave costs two all-to-alls. Input that is still too large with so many, or with a wave for each row group, is read as it is needed.
 const mostWaves, mostWavesToPrefetch = 64, 8
 
 // hasRoomFor reports whether two of a lookup's waves fit at once, or more waves would not help.
@@ -165,7 +165,7 @@ func (p *step) hasRoomFor(w work) bool {
 	heavy := p.answers(1) * (p.Sides[skew.Build].RowBytes + index.KeyBytes)
 	fits := 2*need <= float64(r.lookup) || need-heavy <= negligible*float64(r.lookup)
 	return w.waves >= mostWaves || rows <= 1 || (p.WaveRows == 0 || rows <= p.WaveRows) &&
-		fits && (2*rows*probe.table.Stored <= float64(r.prefetch) || !p.tables[skew.Probe].prefetches() || w.waves >= mostWavesToPrefetch)
+		fits && (2*rows*probe.table.Stored <= float64(r.prefetch) || !p.tables[skew.Probe].prefetches() || float64(w.waves+1) > min(mostWavesToPrefetch, p.groups(w)))
 }
 
 // matchers returns how many goroutines are worth putting on some work. Each
@@ -184,6 +184,9 @@ func (p *step) matchers(w work) int {
 	}
 	if w.plan == PlanLookup && p.spec.Probe != nil { // where a matcher takes whole row groups, and has its part of the room for pages
 		n = min(n, 1+math.Floor(w.waveRows()/float64(max(p.Sides[skew.Probe].Rows, 1))*float64(len(p.tables[skew.Probe].Catalog.Groups))))
+	}
+	if p.spec.Probe != nil {
+		n = min(n, p.tables[skew.Probe].readersFor(plan.PageBytes(s.Memory, 1)))
 	}
 	return max(int(n+0.5), p.makers(skew.Build, w), p.makers(skew.Probe, w))
 }

@@ -2,10 +2,12 @@ package planner
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
@@ -132,6 +134,12 @@ func (t *Table) codes(field int) []columnar.Code {
 // columns too, unless most files are small. Local files are in the kernel's cache as it is.
 func (t *Table) prefetches() bool {
 	return (!t.Partial || 2*t.SmallFiles > len(t.Catalog.Files)) && len(t.Catalog.Files) > 0 && strings.HasPrefix(t.Catalog.Files[0].URL, "s3://")
+}
+
+// readersFor returns how many readers of it can share some room for pages, and each still hold those of all its columns.
+func (t *Table) readersFor(room int) float64 {
+	group := t.RowBytes * float64(t.Rows) / float64(max(len(t.Catalog.Groups), 1))
+	return max(math.Floor(float64(room)/max(min(group, t.Columns*parquet.UsualPages), 1)), 1)
 }
 
 // requests returns the least that it takes to read so many of its rows.

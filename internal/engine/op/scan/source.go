@@ -50,6 +50,7 @@ type Limits struct {
 	PageBytes, ColumnBytes, RowBytes int
 	Crowded                          bool
 	Exceeding                        func()
+	Spill                            func(context.Context) parquet.Spill
 }
 
 // A Source is a plan.Scan as an op.Source. Goroutines may share it, once all morsels are added.
@@ -285,13 +286,13 @@ func (l *Limits) forRows(want op.Want, readers int) Options {
 	// No row group spans segments. One holds several times its input, with the partners and its dictionaries.
 	return Options{SegmentBytes: max(l.segmentBytes(), want.GroupBytes/4), Ahead: segmentsAhead, Release: want.Last, ReadOptions: parquet.ReadOptions{
 		BatchRows: l.BatchRows, BatchBytes: l.BatchBytes, Window: l.Window, PageBytes: l.PageBytes / readers, ColumnBytes: l.ColumnBytes,
-		RowBytes: l.RowBytes, Encoded: true, Crowded: l.Crowded, Exceeding: l.Exceeding,
+		RowBytes: l.RowBytes, Encoded: true, Crowded: l.Crowded, Exceeding: l.Exceeding, Spill: l.Spill,
 	}}
 }
 
 // forKeys returns how some readers read a few fields. Those of a row group are a small read, and only segments are fetched side by side.
 func (l *Limits) forKeys(readers int) Options {
 	return Options{SegmentBytes: 1 << 20, Ahead: mostFetches, ReadOptions: parquet.ReadOptions{
-		BatchBytes: l.KeyBytes, Window: l.Window / 4, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true,
+		BatchBytes: l.KeyBytes, Window: l.Window / 4, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true, Spill: l.Spill,
 	}}
 }
