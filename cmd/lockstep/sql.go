@@ -56,6 +56,8 @@ Tables are given as they are to join, and a job with --out is resumed in the sam
 	flags := cmd.Flags()
 	flags.Var(&namedTables{tables: args.Tables}, "table", "a table of the query, as `NAME=URL`; the URL may be a glob in quotes, or @FILE with one URL a line; repeat it for each table")
 	flags.StringVar(&file, "file", "", "read the query from this `file`")
+	flags.BoolVar(&args.ForArrow, "for-arrow", false, "") // For the Python package: see query.Args.ForArrow.
+	flags.Lookup("for-arrow").Hidden = true
 	printing.add(cmd)
 	job.addEngine(cmd, engineFlags{&out, &args.Codec, &args.Into, &args.Plan, &args.Compress, &args.PlainEncoding, &args.AnyOrder, &args.MinRounds})
 	addPartitionFlag(cmd, &args.PartitionBy)

@@ -36,6 +36,8 @@ type description struct {
 	// Metadata is a footer's for all fields but those of Conflicts and Undescribed, which has the reason for each.
 	Metadata    map[string]string
 	Undescribed map[int]string
+	// Legacy has the fields that a reader brings into the proleptic calendar. Metadata describes them as they then are.
+	Legacy map[int]annotation.Rebasing `cbor:",omitempty"`
 	// CountsInt96 is that of the Input. The ranks then fill in InMicros.
 	CountsInt96 bool `cbor:",omitempty"`
 	// InMicros are the fields whose INT96 timestamps are counted in microseconds, and not in nanoseconds.
@@ -164,16 +166,22 @@ func otherThanPinned(t *table.Table, pinned []store.Object) string {
 }
 
 func describe(name string, t *table.Table) description {
-	d := description{Name: name, Schema: t.Schema.Marshal(), Declared: t.Source.Declared(), Conflicts: map[int]string{}, Undescribed: map[int]string{}}
+	d := description{Name: name, Schema: t.Schema.Marshal(), Declared: t.Source.Declared(), Conflicts: map[int]string{}, Undescribed: map[int]string{}, Legacy: map[int]annotation.Rebasing{}}
 	var fields []int
 	var columns []*annotation.Column
 	for field := range t.Schema.Fields {
 		if err := t.Conflict(field); err != nil {
 			d.Conflicts[field] = err.Error()
-		} else if _, err := annotation.Metadata(t.Schema.Select(field), t.Columns[field:field+1]); err != nil {
+			continue
+		}
+		c := t.Columns[field]
+		if c.HasLegacyCalendar() {
+			d.Legacy[field], c = c.Rebasing(), c.Proleptic()
+		}
+		if _, err := annotation.Metadata(t.Schema.Select(field), []*annotation.Column{c}); err != nil {
 			d.Undescribed[field] = err.Error()
 		} else {
-			fields, columns = append(fields, field), append(columns, t.Columns[field])
+			fields, columns = append(fields, field), append(columns, c)
 		}
 	}
 	var err error

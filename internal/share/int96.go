@@ -62,6 +62,12 @@ func Int96(stored []byte) time.Time {
 	return time.Unix(day*secondsInDay, int64(binary.LittleEndian.Uint64(stored))).UTC()
 }
 
+func putInt96(stored []byte, t time.Time) {
+	midnight := t.Truncate(secondsInDay * time.Second)
+	binary.LittleEndian.PutUint64(stored, uint64(t.Sub(midnight)))
+	binary.LittleEndian.PutUint32(stored[8:], uint32(midnight.Unix()/secondsInDay+julianDayOf1970))
+}
+
 // unfit returns the units that would change a time.
 func unfit(t time.Time) (units unit) {
 	if !time.Unix(0, t.UnixNano()).Equal(t) {
@@ -209,9 +215,7 @@ func (r *Reader) FitInt96(b *columnar.Batch) error {
 				"filter such rows out with where, or first rewrite the table in microseconds, as DuckDB's COPY does",
 				name, r.description.Name, t.Format("2006-01-02 15:04:05.999999999"), chosen))
 		}
-		midnight := t.Truncate(secondsInDay * time.Second)
-		binary.LittleEndian.PutUint64(stored, uint64(t.Sub(midnight)))
-		binary.LittleEndian.PutUint32(stored[8:], uint32(midnight.Unix()/secondsInDay+julianDayOf1970))
+		putInt96(stored, t)
 	}
 	return again
 }

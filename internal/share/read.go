@@ -257,6 +257,9 @@ func (r *Reader) Batches(ctx context.Context) iter.Seq2[*columnar.Batch, error] 
 					out.Columns[i].Gather(column, passed)
 				}
 			}
+			if err := r.rebase(out); err != nil {
+				return err
+			}
 			if !yield(out, nil) {
 				return errStopped
 			}

@@ -676,3 +676,42 @@ def test_filling_does_not_make_text_of_categories_with_no_one_order():
     assert set(answer(filled, "tu")) == {"low", "mid", "high", "extreme"}
     with pytest.raises(lockstep.Refused, match="categor"):
         run(f"SELECT max(c) FROM ({filled})", "tu")
+
+
+@pytest.mark.parametrize("reader", ["answer", "step"])
+@pytest.mark.parametrize("int96", [False, True])
+def test_python_gets_old_legacy_values_as_spark_reads_them(reader, int96):
+    meant = [datetime.datetime(1000, 3, 1, 12, tzinfo=datetime.UTC), datetime.datetime(2027, 1, 8, tzinfo=datetime.UTC), None]
+    stored = [meant[0] + datetime.timedelta(6), *meant[1:]]
+    table = pa.table({"k": [1, 2, 3], "ts": stored, "d": [[t and t.date()] for t in stored]})
+    with pq.ParquetWriter("t.parquet", table.schema, store_schema=False, use_deprecated_int96_timestamps=int96) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"org.apache.spark.version": "2.4.8"})
+    Path("program.py").write_text("# lockstep-input: t.parquet\ndef step(r): r.write(r.read('t.parquet').read_all())")
+    if reader == "answer":
+        got = lockstep.sql("FROM t", tables={"t": "t.parquet"}, workers=1).arrow()
+    else:
+        got = lockstep.run("program.py", out="out", workers=1).dataset().to_table()
+    assert [t and t.replace(tzinfo=datetime.UTC) for t in got["ts"].to_pylist()] == meant
+    assert got["d"].to_pylist() == [[t and t.date()] for t in meant]
+    again = lockstep.sql("SELECT d[1]::TEXT AS d FROM t WHERE k = 1", tables={"t": got}, workers=1)
+    assert again.arrow()["d"].to_pylist() == ["1000-03-01"]
+
+
+def test_an_enum_of_polars_1_16_has_the_order_of_its_dictionary():
+    levels = pa.DictionaryArray.from_arrays(pa.array([0, 2, 1], pa.int32()), ["low", "mid", "high"])
+    schema = pa.schema([pa.field("e", levels.type, metadata={"POLARS.CATEGORICAL_TYPE": "ENUM"})])
+    pq.write_table(pa.table([levels], schema=schema), "t.parquet")
+    assert answer("SELECT e::TEXT FROM t WHERE e > 'low' ORDER BY t.e") == ["mid", "high"]
+
+
+def test_an_enums_dictionary_has_its_order_and_its_bounds_only_what_is_there():
+    """Polars before 1.32 takes the dictionary for the enum."""
+    kind = pl.Enum(["zero", "low", "mid", "high", "all"])
+    rows = {"k": [1, 2, 3], "s": [{"a": 1, "e": "mid"}] * 3, "e": ["high", None, "low"]}
+    pl.DataFrame(rows, schema_overrides={"e": kind, "s": pl.Struct({"a": pl.Int8, "e": kind})}).write_parquet("t.parquet")
+    (file,) = lockstep.sql("FROM t ORDER BY k DESC", tables={"t": "t.parquet"}, out="out", workers=1).files()
+    got, bounds = pq.read_table(file).combine_chunks(), pq.read_metadata(file).row_group(0).column(3).statistics
+    for column in got["e"].chunk(0), got["s"].chunk(0).field("e"):
+        assert column.dictionary.to_pylist() == kind.categories.to_list()
+    assert (got["e"].to_pylist(), bounds.min, bounds.max) == (["low", None, "high"], "high", "low")

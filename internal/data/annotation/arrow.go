@@ -53,10 +53,13 @@ func (c *Column) readArrow(w *parsedFooter, t columnar.Type, stated *arrow.Field
 	if stated != nil && len(members) == len(t.Children) {
 		own = arrow.Field{Type: stated.Type, Index: stated.Index, Metadata: maps.Clone(stated.Metadata)}
 		delete(own.Metadata, "PARQUET:field_id") // the output numbers its fields itself
+		if isOldEnum(own) {
+			delete(own.Metadata, oldEnumKey)
+		}
 	} else {
 		members = nil
 	}
-	if stated != nil && stated.Ordered && enumValues(*stated) == "" {
+	if stated != nil && (stated.Ordered || isOldEnum(*stated)) && enumValues(*stated) == "" {
 		c.noteOrderedCategories(w, t, path)
 	}
 	if w.empty[t.Leaf] {
@@ -164,6 +167,30 @@ func storedAs(f arrow.Field) (parts []string) {
 // enumValues returns those of a Polars enum, in order, or nothing for any other field.
 func enumValues(f arrow.Field) string {
 	return f.Metadata["_PL_ENUM_VALUES"] + f.Metadata["_PL_ENUM_VALUES2"]
+}
+
+const oldEnumKey = "POLARS.CATEGORICAL_TYPE"
+
+// isOldEnum reports whether a field is an enum of Polars 1.16 or earlier. Like ordered categories, it has its order only in its dictionary.
+func isOldEnum(f arrow.Field) bool { return f.Metadata[oldEnumKey] == "ENUM" && enumValues(f) == "" }
+
+// Enums returns the values of each enum that a footer's metadata describes, by its leaf.
+func Enums(metadata map[string]string) map[int][]string {
+	fields, _ := arrow.Decode(metadata[arrow.Key]) // Without an Arrow schema there are none.
+	enums, leaf := map[int][]string{}, 0
+	var walk func([]arrow.Field)
+	walk = func(fields []arrow.Field) {
+		for _, f := range fields {
+			if walk(f.Children); len(f.Children) == 0 {
+				if values, _ := parseEnum(enumValues(f)); values != nil {
+					enums[leaf] = values
+				}
+				leaf++
+			}
+		}
+	}
+	walk(fields)
+	return enums
 }
 
 // arrowFields returns nil unless a column comes with an Arrow schema. Readers

@@ -183,3 +183,19 @@ func (c *Column) HasLegacyDates() bool { return c.calendar[datesTopic].value == 
 
 // HasLegacyInt96 reports whether it has the legacy calendar only for as long as it is stored as INT96.
 func (c *Column) HasLegacyInt96() bool { return c.calendar[int96Topic].value == legacy }
+
+// A Rebasing says which of a column's values are in the legacy calendar. The zero value is for none.
+type Rebasing struct {
+	// Dates also covers timestamps with a zone, unless they are INT96.
+	Dates, Int96 bool
+	// Zone is LegacyZone.
+	Zone string
+}
+
+// Rebasing returns what a reader must do that does not know the legacy calendar.
+func (c *Column) Rebasing() Rebasing {
+	if !c.HasLegacyCalendar() {
+		return Rebasing{}
+	}
+	return Rebasing{c.HasLegacyDates(), c.HasLegacyInt96(), c.LegacyZone()}
+}

@@ -40,6 +40,8 @@ type columnWriter struct {
 	basic     bool
 	mayIndex  bool // a chunk may have a dictionary
 	mustIndex bool // and every page with values must use it
+	// first are the entries that its dictionaries begin with, or nil. Not all need be used, so they are no bounds.
+	first     *columnar.Column
 	pageBytes int
 	scratch   *pageScratch
 	resting   int // chunks that will not try a dictionary
@@ -84,7 +86,10 @@ func (c *columnWriter) startChunk() {
 	if c.repeats, c.chunks = c.everRepeats, c.chunks+1; c.chunks%chunksForEachVerdict == 0 {
 		c.searches = undecided
 	}
-	c.indexer.startChunk(c.leaf)
+	if c.indexer.startChunk(c.leaf); c.first != nil {
+		c.indexer.Add(c.first, &c.scratch.flat)
+		c.indexer.startPage()
+	}
 }
 
 func (c *columnWriter) release() {
@@ -125,7 +130,10 @@ func (c *columnWriter) write(src *columnar.Column, from, to int) (size int) {
 			c.dropDictionary()
 		}
 		if c.indexing { // Our own entries are fewer than a vector's, or else have just been used.
-			values = c.indexer.values(values.Slots())
+			if values = c.indexer.values(values.Slots()); c.first != nil {
+				flat, _, _ := values.Flat(0, values.Slots(), &c.scratch.flat)
+				c.bounds.add(flat)
+			}
 		} else {
 			values = c.addPlain(&values)
 		}
@@ -382,7 +390,9 @@ func (c *columnWriter) dictionaryPage() []byte {
 		for from := 0; from < n; {
 			to, _ := fit(bytesOf, from, n, 2*largestPage)
 			piece := entries.Present(from, to, nil)
-			c.bounds.add(&piece)
+			if c.first == nil {
+				c.bounds.add(&piece)
+			}
 			s.body = appendPlain(s.body[:0], &piece)
 			if !yield(s.body) {
 				return

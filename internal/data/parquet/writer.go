@@ -47,6 +47,8 @@ type WriteOptions struct {
 	// Repeated names the fields of strings of which a row group has many, each a few times. With Zstandard they get no dictionary
 	// either, and their repeats are matches. All writers of a table must name the same. For numbers, each writer sees that itself.
 	Repeated map[string]bool
+	// Entries has, by leaf, the strings with which each of its dictionaries begins. Polars before 1.32 takes those for an enum's order.
+	Entries map[int][]string
 	// Metadata goes into the footer.
 	Metadata map[string]string
 	// FooterChecksum gives the footer a checksum, as a job's output needs: see checksum.go.
@@ -94,6 +96,7 @@ type Writer struct {
 	footerChecksum bool
 	unique         map[string]bool
 	repeated       map[string]bool
+	entries        map[int][]string
 	first          *RowGroupWriter
 
 	mu           sync.Mutex
@@ -116,7 +119,7 @@ func newWriter(w io.Writer, s *columnar.Schema, o WriteOptions) (*Writer, error)
 	if len(s.Leaves) == 0 {
 		return nil, errors.New("a Parquet file needs a column")
 	}
-	return &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, footerChecksum: o.FooterChecksum, unique: o.Unique, repeated: o.Repeated, out: w}, nil
+	return &Writer{schema: s, codec: codec, groupBytes: cmp.Or(o.GroupBytes, 16<<20), basic: o.Basic || o.Plain, plain: o.Plain, footerChecksum: o.FooterChecksum, unique: o.Unique, repeated: o.Repeated, entries: o.Entries, out: w}, nil
 }
 
 // NewWriter begins a file.
@@ -170,6 +173,7 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 			c.everRepeats, c.indexer.Private = yes, true
 		default: // The row group ends once such a dictionary has taken its room.
 			c.mustIndex, c.indexer.Limits.Soft = true, true
+			c.first = firstEntries(leaf, w.entries[i])
 		}
 		c.startChunk()
 	}
@@ -177,6 +181,19 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 	defer w.mu.Unlock()
 	w.groupWriters = append(w.groupWriters, gw)
 	return gw
+}
+
+// firstEntries returns some strings as a column. It is nil if there are none, or so many that they would fill each row group.
+func firstEntries(leaf *columnar.Leaf, entries []string) *columnar.Column {
+	var c columnar.Column
+	c.Reset(&columnar.Leaf{Physical: leaf.Physical, Kind: leaf.Kind})
+	for _, entry := range entries {
+		c.AppendBytes([]byte(entry))
+	}
+	if len(entries) == 0 || len(c.Data) > maxUselessBytes/4 {
+		return nil
+	}
+	return &c
 }
 
 // Written returns the rows and bytes passed to the io.Writer so far. It is goroutine-safe.

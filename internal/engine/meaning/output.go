@@ -13,7 +13,8 @@ import (
 )
 
 // Describable changes the columns of an output, and the fields that store them, where a footer could not say what they mean.
-func Describable(columns []*expr.Expr, fields []columnar.Field) {
+// If it is for Arrow, which ignores what a footer says of the calendar, none stays in Spark's LEGACY one.
+func Describable(columns []*expr.Expr, fields []columnar.Field, forArrow bool) {
 	stored := slices.Clone(columns)
 	for i, e := range columns {
 		schema := columnar.SchemaOf(fields[i])
@@ -27,7 +28,7 @@ func Describable(columns []*expr.Expr, fields []columnar.Field) {
 			e = with(e, Of(e).Counting(Of(e).Unit()))
 		}
 		// A footer's calendar for INT96 holds only for what is still stored so.
-		if Of(e).HasLegacyInt96() && !slices.ContainsFunc(schema.Leaves, func(l columnar.Leaf) bool { return l.Physical == format.Int96 }) {
+		if forArrow || Of(e).HasLegacyInt96() && !slices.ContainsFunc(schema.Leaves, func(l columnar.Leaf) bool { return l.Physical == format.Int96 }) {
 			e = proleptic(e)
 		}
 		stored[i] = e

@@ -143,7 +143,7 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 		output[i] = expr.Column(output[i].Index, c.Type)
 	}
 	meant := slices.Clone(output)
-	meaning.Describable(output, fields)
+	meaning.Describable(output, fields, q.ForArrow)
 	result.Meanings = mapped(output, meaning.Of)
 	result.Root = o.reshape(rows, output, fields).Node
 	o.readPartsOfLists(result.Root, map[*flow.Node]bool{})

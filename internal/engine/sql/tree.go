@@ -11,6 +11,8 @@ import (
 type Query struct {
 	Root  Node
 	Names []string // of Root's columns. One that is taken has a suffix, as in a file that DuckDB writes
+	// ForArrow is for its caller to set, if only Arrow will read the result.
+	ForArrow bool
 }
 
 // A Node is a *Scan, *Values, *Filter, *Project, *Join, *Aggregate, *Distinct, *Sort, *Limit, *UnionAll, *Unnest, *Window or *Shared.

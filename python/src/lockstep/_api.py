@@ -168,7 +168,7 @@ def sql(  # type: ignore[misc]
         if mode or txn or partition_by or flags.get("standbys"):
             raise Refused("mode, txn, partition_by and standbys are for an output that stays: give out")
         with _temporary_location(flags) as url:
-            result = _commit(url, flags, lambda job: _run_sql(query, tables, progress, job))
+            result = _commit(url, flags | {"for_arrow": True}, lambda job: _run_sql(query, tables, progress, job))
             from lockstep._formats import _result_dataset
 
             return Answer(result.rows, result.report, *_result_dataset.in_memory(result.dataset(), result.files()))

@@ -8,11 +8,13 @@ import (
 	"lockstep/store"
 )
 
-// Args says what to compute. The fields after Tables are as in join.Args.
+// Args says what to compute. The fields after ForArrow are as in join.Args.
 type Args struct {
 	SQL string `json:"sql"`
 	// Tables are by their names in the query.
 	Tables map[string]Table `json:"tables"`
+	// ForArrow converts dates in Spark's LEGACY calendar, which are otherwise copied. The Python package sets it for an Answer.
+	ForArrow bool `json:"for_arrow,omitempty"`
 
 	PartitionBy   []string            `json:"partition_by,omitempty"`
 	Into          string              `json:"into,omitempty"`

@@ -111,6 +111,7 @@ func prepare(ctx context.Context, s *lockstep.Saved) (*planner.Query, error) {
 		return nil, err
 	}
 	var scanned []*table.Table
+	r.bound.ForArrow = r.ForArrow
 	planned, err := optimize.Plan(r.bound, r.schemas, func(scans []*optimize.Scan) (err error) {
 		scanned, err = survey(ctx, r.tables, scans)
 		return err

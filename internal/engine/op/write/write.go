@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"lockstep"
+	"lockstep/internal/data/annotation"
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/data/hive"
 	"lockstep/internal/data/parquet"
@@ -65,7 +66,7 @@ func New(ctx context.Context, r *lockstep.Round, w *plan.Write, schema *columnar
 	s := &Sink{position: o.Position, files: hive.NewWriter(ctx, r, layout, hive.Options{
 		Position: o.Position, Room: o.Room, Streams: o.Streams, MaySort: w.MaySort, Sorted: w.Ordered && !w.MaySort, Seals: o.Seals, Copy: o.Copy,
 		// Some readers of a table know only the encodings that its own writers use.
-		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: named(w.Unique), Repeated: named(w.Repeated), GroupBytes: o.GroupBytes, Metadata: metadata, FooterChecksum: true},
+		WriteOptions: parquet.WriteOptions{Codec: w.Codec, Basic: w.Into != "", Plain: w.Plain, Unique: named(w.Unique), Repeated: named(w.Repeated), GroupBytes: o.GroupBytes, Entries: annotation.Enums(metadata), Metadata: metadata, FooterChecksum: true},
 	})}
 	s.want = op.Want{Last: true, Regroup: w.Regroup, GroupBytes: o.GroupBytes, Progress: o.Progress}
 	s.shared = s.files.NewStream()

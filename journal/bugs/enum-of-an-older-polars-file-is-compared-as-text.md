@@ -1,0 +1,11 @@
+# An enum of Polars 1.16 was compared as text
+
+`e > 'low'` lacked `high`, in a file of Polars 1.16 or earlier.
+
+**Found by** an independent test of the clients, on four releases.
+
+**Cause.** Those releases only mark the field, and keep the order in the dictionary. We knew the later marks, which list the values.
+
+**Fix.** Such a column counts as ordered categories, whose order is read from the dictionaries. The mark is not copied to an output.
+
+**Test.** `test_an_enum_of_polars_1_16_has_the_order_of_its_dictionary`.

@@ -1,0 +1,15 @@
+# An output's enum had another order in older Polars
+
+Polars before 1.32 silently sorted an enum that had passed through a job by the order in which its values first came, or raised.
+
+**Found by** an independent test of the clients.
+
+**Cause.** Those releases take the dictionary page for the enum's values. Ours had only those that were used, as they came.
+
+**Fix.** Each dictionary of an enum begins with all of its values, in their order. The chunk's bounds used to come from the dictionary, so for these columns they now come from the rows.
+
+**What is left.** An enum of over 1 MiB is not repeated in each row group, and an output with `--plain-encoding` has no dictionaries.
+
+**Cost.** A comparison for each value of an enum.
+
+**Test.** `test_an_enums_dictionary_has_its_order_and_its_bounds_only_what_is_there`.
