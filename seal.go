@@ -17,23 +17,28 @@ type Prefix struct{ p *worker.Prefix }
 // ExpectSeals is for a file that will be sealed again and again. Call it before the first Write.
 func (f *File) ExpectSeals() { f.f.ExpectSeals() }
 
-// CanSeal reports whether, after so many more bytes, the file could be cut and go on. In S3 that
-// takes 5 MiB since the last cut, and so much time that the store's limit on writes is kept.
+// CanSeal reports whether, after exactly so many more bytes, the file can be cut and go on. In S3 that takes 5 MiB since
+// the last part, and so much time that the store's limit on writes is kept. A worker of under 120 MiB has no room for that.
 func (f *File) CanSeal(more int) bool { return f.f.CanSeal(more) }
 
 // Cut returns what has been written so far, with some rows in it, for [Round.Seal]. It does not wait for the store.
-// The file takes nothing more if CanSeal was false.
+// The file may take nothing more if CanSeal was false.
 func (f *File) Cut(rows int64) Prefix { return Prefix{f.f.Cut(rows, false)} }
 
 // End is Cut for a file that is whole, and may be finished already. Once that is in a seal, the file need not be committed or discarded.
 func (f *File) End(rows int64) Prefix { return Prefix{f.f.Cut(rows, true)} }
 
+// Withdraw is [File.Discard] for work that is no longer wanted. It does not wait for the seals that name
+// the file: each either arrives or is dropped, and the step does not fail for that.
+func (f *File) Withdraw() { f.f.Withdraw() }
+
 // Seal tells the coordinator of work that can count by itself, even if this worker dies: a small note, and the
-// files that hold its rows. It does so once those are durable, and the channel then gets nil. The files are published
-// only if the next plan keeps the seal: see [Plan.Keep]. [File.Discard] does not undo that.
+// files that hold its rows. It does so once those are durable, and the channel gets nil once the coordinator has it.
+// The files are published only if the next plan keeps the seal: see [Plan.Keep]. [File.Discard] does not undo that.
 //
-// Seals of one file arrive in order, and so do seals without files. All arrive before the step's end counts.
-// A seal is lost only if both its worker and the coordinator die, or if the attempt is given up.
+// Seals of one file arrive in order, and so do seals without files. All arrive before the step's end counts: if one
+// cannot be sent, the step fails, unless it has called [File.Withdraw]. So the channel need not be read.
+// A seal for which it had nil is lost only if both its worker and the coordinator die, or if the attempt is given up.
 func (r *Round) Seal(note []byte, files ...Prefix) <-chan error {
 	prefixes := make([]*worker.Prefix, len(files))
 	for i, f := range files {

@@ -292,7 +292,7 @@ func (c *coordinatorClient) sendOutcome(up control.Up) {
 	c.send(up)
 }
 
-// sendSeal numbers a seal, and sends it.
+// sendSeal gives a seal its Number, and sends it.
 func (c *coordinatorClient) sendSeal(attempt wire.Attempt, s *control.Seal) {
 	c.mu.Lock()
 	if len(c.seals) > 0 && c.seals[0].Attempt != attempt {

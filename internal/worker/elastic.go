@@ -94,6 +94,9 @@ func (r *Round) MostDone() (advanced, produced int64) {
 // hear takes what a coordinator's message says of the round.
 func (r *Round) hear(down control.Down) {
 	r.takeOrder(down.Order)
+	if down.Receipt.Attempt == r.Attempt {
+		r.receipts.confirm(down.Receipt.Seals)
+	}
 	if down.Unfinished > 0 {
 		r.board.mostRows.Store(down.MostDone.Rows)
 		r.board.mostRowsOut.Store(down.MostDone.RowsOut)

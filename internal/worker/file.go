@@ -21,9 +21,9 @@ type File struct {
 	ended error
 	// whole is its last Prefix, once it has one.
 	whole *Prefix
-	// These two need the round's lock. sealed is closed once its seals so far have been sent, or have failed for that reason.
-	sealed  chan struct{}
-	failure error
+	// These two need the round's lock. sealed is closed once its seals so far have been sent, or have failed.
+	sealed    chan struct{}
+	withdrawn bool
 }
 
 var (
@@ -114,8 +114,29 @@ func (f *File) Close(rows int64) error {
 	return nil
 }
 
-// Discard gives up a file that is not closed.
+// Discard gives up a file that is not closed, once its seals have been sent.
 func (f *File) Discard() {
+	f.round.mu.Lock()
+	sealed := f.sealed
+	f.round.mu.Unlock()
+	if f.ended == nil && sealed != nil {
+		select {
+		case <-sealed:
+		case <-f.round.ctx.Done():
+		}
+	}
+	f.abort()
+}
+
+// Withdraw gives up a file that is not closed, and those of its seals that have not been sent.
+func (f *File) Withdraw() {
+	f.round.mu.Lock()
+	f.withdrawn = true
+	f.round.mu.Unlock()
+	f.abort()
+}
+
+func (f *File) abort() {
 	if f.ended != nil {
 		return
 	}
@@ -135,7 +156,7 @@ func (r *Round) collectFiles() (err error) {
 			r.checkpoint.Files = append(r.checkpoint.Files, *f.staged)
 		case f.whole != nil && f.whole.named:
 		case f.staged != nil || f.upload != nil:
-			f.Discard()
+			f.abort()
 			err = errors.New("the step left an output file open")
 		}
 	}

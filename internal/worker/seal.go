@@ -2,7 +2,7 @@ package worker
 
 import (
 	"bytes"
-	"errors"
+	"slices"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
@@ -47,12 +47,24 @@ func (f *File) Cut(rows int64, last bool) *Prefix {
 	return p
 }
 
-// Seal sends a note to the coordinator once the files that go with it are durable.
+// An unsentSeal is one whose files have not become durable.
+type unsentSeal struct {
+	prefixes []*Prefix
+	err      error
+}
+
+// Seal sends a note to the coordinator once the files that go with it are durable. The channel has nil once the coordinator has that.
 func (r *Round) Seal(note []byte, prefixes []*Prefix) <-chan error {
 	result, note := make(chan error, 1), bytes.Clone(note)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err := r.checkRunning("sealed its work"); err != nil || r.Replay {
+		result <- err
+		return result
+	}
+	if slices.ContainsFunc(prefixes, func(p *Prefix) bool { return p == nil || p.file.round != r }) {
+		err := &control.Failure{Recovery: control.Fail, Reason: "a step seals a Prefix that is of none of its files"}
+		r.unsent = append(r.unsent, unsentSeal{err: err})
 		result <- err
 		return result
 	}
@@ -70,11 +82,6 @@ func (r *Round) Seal(note []byte, prefixes []*Prefix) <-chan error {
 		earlier = append(earlier, r.noted)
 	}
 	for _, p := range prefixes {
-		if p == nil || p.file.round != r {
-			result <- &control.Failure{Recovery: control.Fail, Reason: "a step seals a Prefix that is of none of its files"}
-			close(sent)
-			return result
-		}
 		follow(&p.file.sealed)
 		p.named = true
 	}
@@ -83,20 +90,25 @@ func (r *Round) Seal(note []byte, prefixes []*Prefix) <-chan error {
 		for _, e := range earlier {
 			<-e
 		}
-		result <- r.sendSeal(note, prefixes)
+		number, err := r.sendSeal(note, prefixes)
+		if err == nil {
+			r.receipts.expect(number, result)
+			return
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.unsent = append(r.unsent, unsentSeal{prefixes, err})
+		result <- err
 	})
 	return result
 }
 
-func (r *Round) sendSeal(note []byte, prefixes []*Prefix) error {
+func (r *Round) sendSeal(note []byte, prefixes []*Prefix) (number int, _ error) {
 	seal := &control.Seal{Note: note}
 	for _, p := range prefixes {
 		staged, err := p.wait()
 		if err != nil {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			p.file.failure = err
-			return err
+			return 0, err
 		}
 		seal.Files = append(seal.Files, joblog.File{Staged: staged, Rows: p.rows})
 	}
@@ -107,15 +119,17 @@ func (r *Round) sendSeal(note []byte, prefixes []*Prefix) error {
 		r.record(event.Event{Kind: event.Sealed, Checkpoint: (&joblog.Checkpoint{Files: seal.Files}).Objects()})
 	}
 	r.w.client.sendSeal(r.Attempt, seal)
-	return nil
+	return seal.Number, nil
 }
 
-// awaitSeals fails the step if a seal that it has not given up was never sent, since a plan could take the others for all.
+// awaitSeals fails the step if a seal that it has not withdrawn was never sent, since a plan could take the others for all.
 func (r *Round) awaitSeals() error {
 	r.sealing.Wait()
-	for _, f := range r.files {
-		if f.failure != nil && !errors.Is(f.ended, errDiscarded) {
-			return f.failure
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.unsent {
+		if !slices.ContainsFunc(s.prefixes, func(p *Prefix) bool { return p.file.withdrawn }) {
+			return s.err
 		}
 	}
 	return nil

@@ -90,7 +90,7 @@ type Upload interface {
 	// ExpectSeals has the upload keep back enough of each spurt for a seal, and send its parts
 	// a few at a time, so that they become durable one after another and not all at the end.
 	ExpectSeals()
-	// CanSeal reports whether, after so many more bytes, there could be a seal that is not the last.
+	// CanSeal reports whether, after exactly so many more bytes, there can be a seal that is not the last.
 	// In S3 that takes 5 MiB since the last part, and unless that is a very large one, no part that waits for the FlushInterval.
 	CanSeal(more int) bool
 	// Seal ends a part. wait returns, once it is durable, what has been written until now as an object

@@ -60,7 +60,6 @@ func TestWhatAWorkerHasSealedCountsAfterItsDeathAndTheRestDoesNot(t *testing.T) 
 			fmt.Fprint(f, n)
 			prefix := f.Cut(int64(n + 1 - from))
 			if written.Add(1) == 5 {
-				_, _, _ = r.About(ctx, 0) // The coordinator has read what came before.
 				job.Kill(0)
 				return ctx.Err()
 			}
@@ -112,5 +111,57 @@ func TestAPlanThatForgetsSealedFilesFailsTheJob(t *testing.T) {
 	}}
 	if _, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait(); !strings.Contains(fmt.Sprint(err), "Keep is nil") {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestADeferredDiscardLeavesASealAlone(t *testing.T) {
+	t.Parallel()
+	text := strings.Repeat("a", 1<<20)
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var prefixes []lockstep.Prefix
+		for range 4 {
+			f, err := r.Output(ctx, ".txt")
+			if err != nil {
+				return err
+			}
+			defer f.Discard()
+			fmt.Fprint(f, text)
+			prefixes = append(prefixes, f.End(1))
+		}
+		r.Seal(nil, prefixes...)
+		return nil
+	}
+	job := locksteptest.Run(t, lockstep.Program{Name: "test", Step: step, Plan: keepLastOfEachFile}, locksteptest.Options{Ranks: 2})
+	if result, err := job.Wait(); err != nil || result.RowsOut != 8 || len(textIn(job.Out)) != 8*len(text) {
+		t.Errorf("the output has %d of %d bytes: %v", len(textIn(job.Out)), 8*len(text), err)
+	}
+}
+
+func TestOnlyWithdrawExcusesASealThatIsNeverSent(t *testing.T) {
+	t.Parallel()
+	run := func(end func(*lockstep.Round, *lockstep.File)) *locksteptest.Job {
+		step := func(ctx context.Context, r *lockstep.Round) error {
+			writing, stop := context.WithCancelCause(ctx)
+			defer stop(nil)
+			f, err := r.Output(writing, ".txt")
+			if err != nil {
+				return err
+			}
+			stop(errors.New("no more of this"))
+			r.Seal(nil, f.End(1))
+			end(r, f)
+			return nil
+		}
+		return locksteptest.Run(t, lockstep.Program{Name: "test", Step: step, Plan: keepLastOfEachFile}, locksteptest.Options{Ranks: 1})
+	}
+	failWith(t, run(func(_ *lockstep.Round, f *lockstep.File) { f.Discard() }), "failed", "no more of this")
+	failWith(t, run(func(r *lockstep.Round, f *lockstep.File) {
+		f.Withdraw()
+		r.Seal(nil, lockstep.Prefix{})
+	}), "failed", "none of its files")
+	if result, err := run(func(_ *lockstep.Round, f *lockstep.File) { f.Withdraw() }).Wait(); err != nil || result.Files != 0 {
+		t.Errorf("after Withdraw the job ends with %+v and %v", result, err)
 	}
 }

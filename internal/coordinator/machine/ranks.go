@@ -87,6 +87,9 @@ type holder struct {
 	toldMissing    control.RankSet
 	// order is the dealer's last for it.
 	order *control.Order
+	// receipt is the last that it was sent on this connection, and receipts how many it has had since the last tick.
+	receipt  control.Receipt
+	receipts int
 
 	heartbeat        control.Heartbeat
 	heartbeatAttempt wire.Attempt
@@ -291,7 +294,7 @@ func (m *Machine) assign(p wire.Peer, worker holder, how event.Kind) {
 // welcome binds a holder to a connection, and sends it all that it may have missed.
 func (m *Machine) welcome(r wire.Rank, c Conn) {
 	s := &m.ranks[r]
-	s.conn, s.toldMissing, m.conns[c] = c, nil, r
+	s.conn, s.toldMissing, s.receipt, m.conns[c] = c, nil, control.Receipt{}, r
 	m.detector.Heard(r)
 	m.send(r, control.Down{Welcome: &control.Welcome{
 		Ticket: control.Ticket{Job: m.log.Job, Peer: wire.Peer{Rank: r, Incarnation: s.incarnation}}, Settings: new(m.config.Settings),

@@ -82,7 +82,29 @@ func (b *sealBook) add(s Seal) (isNew bool) {
 func (m *Machine) onSeal(r wire.Rank, attempt wire.Attempt, s *control.Seal) {
 	// A survivor may send some before this coordinator opens the round.
 	if m.phase != writing && attempt == m.log.Attempt && m.attempt.add(Seal{wire.Peer{Rank: r, Incarnation: m.ranks[r].incarnation}, *s}) {
+		m.confirmSeals(r)
 		m.dealIfDue()
+	}
+}
+
+// receiptsPerTick keeps a burst of seals from filling the queue of messages to their worker. One receipt at the next tick covers the rest.
+const receiptsPerTick = 64
+
+// confirmSeals tells a rank's worker how many of its seals have come. That waits until the round is open: see dropStaleSeals.
+func (m *Machine) confirmSeals(r wire.Rank) {
+	s := &m.ranks[r]
+	receipt := control.Receipt{Attempt: m.log.Attempt, Seals: m.attempt.counts[s.incarnation]}
+	if m.phase == running && receipt.Seals > 0 && receipt != s.receipt && s.receipts < receiptsPerTick {
+		s.receipt, s.receipts = receipt, s.receipts+1
+		m.send(r, control.Down{Receipt: receipt})
+	}
+}
+
+// confirmAllSeals is for each tick.
+func (m *Machine) confirmAllSeals() {
+	for r := range wire.Rank(len(m.ranks)) {
+		m.ranks[r].receipts = 0
+		m.confirmSeals(r)
 	}
 }
 

@@ -200,3 +200,45 @@ func TestAmongManyRanksTheDealerTakesSealsTogetherAndSoon(t *testing.T) {
 		t.Errorf("after a heartbeat it has heard %q", *heard)
 	}
 }
+
+func (s harness) expectReceipts(want string) {
+	s.t.Helper()
+	var got []string
+	for _, send := range actionsOf[Send](s) {
+		if r := send.Message.Receipt; r.Attempt == s.log.Attempt {
+			got = append(got, fmt.Sprintf("%d on %d", r.Seals, send.To))
+		}
+	}
+	if s.Actions = nil; strings.Join(got, ", ") != want {
+		s.t.Fatalf("the receipts are %q, not %q", got, want)
+	}
+}
+
+func TestASealIsConfirmedOnEachConnectionOnceTheRoundIsOpen(t *testing.T) {
+	s := newHarness(t, 2).takeOver()
+	s.reconnect(1, 0, first(0))
+	s.seal(1, 0, "a", 1)
+	s.Tick()
+	s.expectReceipts("") // Its worker may yet prove to have been replaced.
+	s.reconnect(2, 1, first(1))
+	s.Tick()
+	s.seal(1, 1, "a", 2)
+	s.Tick()
+	s.expectReceipts("1 on 1, 2 on 1")
+	s.reconnect(3, 0, first(0))
+	s.Tick()
+	s.expectReceipts("2 on 3")
+}
+
+func TestABurstOfSealsGetsFewReceipts(t *testing.T) {
+	s := newHarness(t, 1)
+	for number := range 1000 {
+		s.seal(1, number, "a", 1)
+	}
+	if sent := len(actionsOf[Send](s)); sent > 100 {
+		t.Errorf("%d messages are sent", sent)
+	}
+	s.Actions = nil
+	s.Tick()
+	s.expectReceipts("1000 on 1")
+}

@@ -99,6 +99,7 @@ func (m *Machine) Tick() {
 	m.callRoll()
 	m.goOnWithoutAbsent()
 	m.closeAbsent()
+	m.confirmAllSeals()
 	m.deal()
 	m.yieldIfStuck()
 	m.announceRevocations()

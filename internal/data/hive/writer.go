@@ -236,7 +236,7 @@ func (w *Writer) Commit() (rows int64, err error) {
 	return rows, err
 }
 
-// Discard gives up all files, also those that are durable already. Seals that have been sent stay good.
+// Discard gives up all files, also those that are durable already, and the seals that have not been sent. The others stay good.
 func (w *Writer) Discard() {
 	_ = w.ending.Wait()
 	if w.ready != nil {
@@ -244,7 +244,7 @@ func (w *Writer) Discard() {
 	}
 	for _, f := range w.files {
 		if f.out != nil {
-			f.out.Discard()
+			f.out.Withdraw()
 		}
 	}
 }

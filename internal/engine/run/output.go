@@ -141,7 +141,7 @@ func (o *output) end(note plan.Seal) <-chan error {
 	return sent
 }
 
-// await returns once the last seal is sent, or will not be. The caller must then close the output.
+// await returns once the coordinator has the last seal, or will not get it. The caller must then close the output.
 func (o *output) await(sent <-chan error) (err error) {
 	select {
 	case err = <-sent:

@@ -16,6 +16,12 @@ type Seal struct {
 	NextFile int `json:"next_file,omitempty"`
 }
 
+// A Receipt says that the coordinator has a worker's first so many seals of an attempt.
+type Receipt struct {
+	Attempt wire.Attempt `json:"attempt"`
+	Seals   int          `json:"seals"`
+}
+
 // An Order is what the program's dealer wants of a worker now. It takes the place of the one before.
 type Order struct {
 	Attempt wire.Attempt `json:"attempt"`

@@ -10,7 +10,7 @@ import (
 // Version is that of all that passes between processes: frames, and messages
 // to and from the services. Raise it with any change that an older process would
 // misread. Certificates and hellos carry it, and only equal versions work together.
-const Version = 11
+const Version = 12
 
 // Job tells one job from every other. It is drawn at random and never changes,
 // not even when the job is resumed.

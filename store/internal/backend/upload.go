@@ -106,7 +106,7 @@ func (u *Upload) Write(p []byte) (int, error) {
 		_, _ = u.hash.Write(piece) // never fails
 		written += len(piece)
 		u.size += int64(len(piece))
-		if size, full := u.fullPart(); full {
+		if size, at := u.fullPart(); u.buffered() >= at {
 			u.send(size, 0)
 		}
 	}
@@ -115,16 +115,30 @@ func (u *Upload) Write(p []byte) (int, error) {
 
 func (u *Upload) buffered() int64 { return u.size - u.filling.Offset }
 
-// fullPart returns the part that must be cut off, if one must. A writer that flushes or seals comes in spurts, and the
-// rest of one that was too small for that would wait for all of the next. So its part is cut off only if that leaves enough.
-func (u *Upload) fullPart() (size int64, full bool) {
+// fullPart returns the size of the part that is cut off whenever so many bytes are buffered. Both are whole chunks.
+// A writer that flushes or seals comes in spurts, and the rest of one that was too small for that would wait for all
+// of the next. So its part is cut off only if that leaves enough, as far as there is memory.
+func (u *Upload) fullPart() (size, at int64) {
 	switch b := u.budget; {
 	case u.expectsSeals:
-		return min(b.PartSize, max(b.LongestSealed-request.SmallestPart, request.SmallestPart)), u.buffered() >= b.LongestSealed
+		return min(b.PartSize, max(b.LongestSealed-request.SmallestPart, request.SmallestPart)), b.LongestSealed
 	case u.flushed:
-		return b.PartSize, u.buffered() == b.LongestPart
+		return b.PartSize, b.LongestPart
 	default:
-		return b.PartSize, u.buffered() == b.PartSize
+		return b.PartSize, b.PartSize
+	}
+}
+
+// bufferedAfter returns the fewest bytes that can be buffered once so many more have been written.
+func (u *Upload) bufferedAfter(more int64) int64 {
+	size, at := u.fullPart()
+	switch all := u.buffered() + more; {
+	case u.putOff: // That flush may take them all at any moment.
+		return 0
+	case all < at:
+		return all
+	default:
+		return at - size + (all-at)%size
 	}
 }
 
@@ -236,7 +250,7 @@ func (u *Upload) ExpectSeals() {
 func (u *Upload) CanSeal(more int) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	size := u.buffered() + int64(more)
+	size := u.bufferedAfter(int64(more))
 	return !u.full && size >= u.Sink.LeastPart() && (size >= request.LargestPart || time.Until(u.due) <= u.budget.FlushInterval)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -198,4 +199,49 @@ func TestALargeWaveAndItsSealAreOnePartWhateverWaitsBeforeIt(t *testing.T) {
 			t.Errorf("the parts have %v MiB: %v", to.mebibytes, err)
 		}
 	})
+}
+
+// A nullSink takes every part at once.
+type nullSink struct{}
+
+func (nullSink) Write(context.Context, Part) error { return nil }
+func (nullSink) Handle(parts int) string           { return strconv.Itoa(parts) }
+func (nullSink) LeastPart() int64                  { return request.SmallestPart }
+func (nullSink) Remove()                           {}
+
+func TestAFileGoesOnAfterEverySealThatCanSealHasAllowed(t *testing.T) {
+	data, allowed := make([]byte, 18<<20), 0
+	for memory := int64(8); memory <= 128; memory += memory / 4 { // An eighth of a worker's
+		for _, expectsSeals := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				limits := contract.Limits{UploadMemory: memory << 20, FlushInterval: time.Second}
+				u, random := NewUpload(t.Context(), request.NewClient(limits), "key", nullSink{}, nil), mathrand.New(mathrand.NewPCG(1, uint64(memory)))
+				defer time.Sleep(time.Minute) // for a flush that was put off
+				defer u.Abort()
+				if expectsSeals {
+					u.ExpectSeals()
+				}
+				for step := range 60 {
+					more := random.IntN(len(data) >> random.IntN(4))
+					canSeal, first := u.CanSeal(more), random.IntN(more+1)
+					_, _ = u.Write(data[:first])
+					time.Sleep(time.Duration(random.IntN(700)) * time.Millisecond)
+					if _, err := u.Write(data[first:more]); err != nil {
+						t.Fatalf("with %d MiB, at step %d: %v", memory, step, err)
+					}
+					if canSeal && random.IntN(2) == 0 {
+						if seal, err := u.Seal(false)(); err != nil || !seal.Open {
+							t.Fatalf("with %d MiB, at step %d, the seal is %+v: %v", memory, step, seal, err)
+						}
+						allowed++
+					} else if random.IntN(3) == 0 {
+						u.Flush()
+					}
+				}
+			})
+		}
+	}
+	if allowed < 100 {
+		t.Errorf("only %d seals were allowed", allowed)
+	}
 }
