@@ -30,6 +30,9 @@ type Reply struct {
 // As with streams, no timer causes a retransmission. A caller that waits only asks which of its calls the server
 // does not know. The Query follows the requests and its answer follows the replies, so a call that is still
 // open when it is listed as unknown has lost one of the two.
+//
+// Or one of them is only late, after a change of route. So a request that is sent again has a new number, and only the
+// reply to that ends the call. The server takes no number twice, and none that a Query has passed. So no request is handled after its reply has been taken.
 type caller struct {
 	*endpoint
 	lanes       *lanes
@@ -41,8 +44,10 @@ type caller struct {
 
 // callsTo is the calls to one rank.
 type callsTo struct {
-	open      map[uint32]*parcel // their requests
-	last      uint32             // the latest call's number
+	open      map[uint32]*parcel // their requests, by the number in their CallID
+	calls     uint32             // the latest of those numbers
+	sent      map[uint32]uint32  // those numbers, by the one under which each request was last sent
+	last      uint32             // the latest under which any was
 	cancelled bool               // a Cancel has been sent, and may have been lost
 	queryAt   time.Duration
 }
@@ -54,13 +59,19 @@ func newCaller(e *endpoint, ls *lanes) caller {
 func (c *caller) call(to wire.Rank, request []byte, sum uint64) CallID {
 	s := &c.servers[to]
 	if s.open == nil {
-		s.open, s.queryAt = map[uint32]*parcel{}, c.now+c.queryGap()
+		s.open, s.sent, s.queryAt = map[uint32]*parcel{}, map[uint32]uint32{}, c.now+c.queryGap()
 		c.awaited++
 	}
-	s.last++
-	s.open[s.last] = &parcel{CallFrame: wire.CallFrame{Kind: wire.Request, Call: s.last, Sum: uint32(sum), Payload: request}, to: to}
-	c.lanes.add(s.open[s.last])
-	return CallID{to, s.last}
+	s.calls++
+	id, p := CallID{to, s.calls}, &parcel{CallFrame: wire.CallFrame{Kind: wire.Request, Sum: uint32(sum), Payload: request}, to: to}
+	p.onSend = func() {
+		delete(s.sent, p.Call)
+		s.last++
+		p.Call, s.sent[s.last] = s.last, id.Number
+	}
+	s.open[id.Number] = p
+	c.lanes.add(p)
+	return id
 }
 
 // end forgets a call, and returns its request, or nil if it had ended before.
@@ -71,23 +82,24 @@ func (c *caller) end(id CallID) *parcel {
 		return nil
 	}
 	c.lanes.withdraw(request)
+	delete(s.sent, request.Call)
 	if delete(s.open, id.Number); len(s.open) == 0 {
-		s.open = nil
+		s.open, s.sent = nil, nil
 		c.awaited--
 	}
 	return request
 }
 
 func (c *caller) cancel(id CallID) {
-	if request := c.end(id); request != nil && request.Offset != 0 {
+	if request := c.end(id); request != nil && request.Call != 0 {
 		c.servers[id.To].cancelled = true
-		c.emitCall(id.To, wire.CallFrame{Kind: wire.Cancel, Flags: wire.Merge, Call: id.Number})
+		c.emitCall(id.To, wire.CallFrame{Kind: wire.Cancel, Flags: wire.Merge, Call: request.Call})
 	}
 }
 
 func (c *caller) onReply(f *wire.Frame, sum uint64) {
 	reply := f.Call()
-	switch id := (CallID{f.From.Rank, reply.Call}); {
+	switch id := (CallID{f.From.Rank, c.servers[f.From.Rank].sent[reply.Call]}); {
 	case f.Attempt != c.here.attempt || c.end(id) == nil:
 	case reply.Sum != uint32(sum):
 		c.fail(&Failure{Diverged: true, Reason: fmt.Sprintf("%v changed a reply to rank %d after its handler had returned it", f.From, c.Self.Rank)})
@@ -103,8 +115,8 @@ func (c *caller) query(to wire.Rank) {
 	if s.open == nil && !s.cancelled {
 		return
 	}
-	q := wire.CallFrame{Kind: wire.Query, Flags: wire.Merge, Call: s.last, Offset: c.lanes.offset(to)}
-	for _, number := range slices.Sorted(maps.Keys(s.open)) {
+	q := wire.CallFrame{Kind: wire.Query, Flags: wire.Merge, Call: s.last}
+	for _, number := range slices.Sorted(maps.Keys(s.sent)) {
 		q.Payload = wire.AppendCall(q.Payload, number)
 	}
 	s.queryAt = c.now + c.queryGap()
@@ -120,18 +132,20 @@ func (c *caller) onUnknown(f *wire.Frame) {
 		c.query(f.From.Rank)
 	}
 	for _, number := range unknown.Listed() {
-		// The answer says nothing of a request that left after the Query.
-		if request := c.servers[f.From.Rank].open[number]; request != nil && request.Offset <= unknown.Offset {
-			c.lanes.add(request)
+		if s := &c.servers[f.From.Rank]; s.sent[number] != 0 {
+			c.lanes.add(s.open[s.sent[number]])
 		}
 	}
 }
 
 // restart queues every open call's request for a rank's new holder.
 func (c *caller) restart(to wire.Rank) {
-	open := c.servers[to].open
-	for _, number := range slices.Sorted(maps.Keys(open)) {
-		c.lanes.queue(open[number])
+	s := &c.servers[to]
+	s.last = 0
+	clear(s.sent)
+	for _, number := range slices.Sorted(maps.Keys(s.open)) {
+		s.open[number].Call = 0
+		c.lanes.queue(s.open[number])
 	}
 }
 

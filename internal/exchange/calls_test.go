@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -146,7 +147,7 @@ func TestOnlyWhatWasLostIsSentAgain(t *testing.T) {
 			caller.Lost(1)
 		}
 		_, again := converse(job...)
-		if sent := int64(caller.lanes.offset(1)) / cost(1); first+again != want || len(caller.Replies) != 1 || sent > 2 || (sent == 1) != (lost == "nothing") {
+		if sent := int64(caller.lanes.to[1].sent) / cost(1); first+again != want || len(caller.Replies) != 1 || sent > 2 || (sent == 1) != (lost == "nothing") {
 			t.Errorf("with the loss of %s, the request was sent %d times, handled %d and answered %d", lost, sent, first+again, len(caller.Replies))
 		}
 		if server.server.callers[0].known != nil {
@@ -189,7 +190,7 @@ func TestDeadServersDoNotHoldUpOthersAndTheirCallsCanBeWithdrawn(t *testing.T) {
 		for _, id := range ids {
 			caller.Cancel(id)
 		}
-		if sent := caller.lanes.offset(1); len(caller.Replies) != calls || caller.lanes.queued > 0 || sent > caller.lanes.share()+uint64(cost(size)) {
+		if sent := caller.lanes.to[1].sent; len(caller.Replies) != calls || caller.lanes.queued > 0 || sent > caller.lanes.share()+uint64(cost(size)) {
 			t.Errorf("with %d dead, %d replies came, %d bytes went to one of the dead, and %d requests are kept", dead, len(caller.Replies), sent, caller.lanes.queued)
 		}
 	}
@@ -268,5 +269,66 @@ func TestACallerKnowsWhetherItsReplyCameFromAStatefulHandler(t *testing.T) {
 			}
 			end()
 		}
+	}
+}
+
+func TestNoRequestIsHandledAfterItsCallHasReturned(t *testing.T) {
+	const calls = 40
+	for seed := range uint64(200) {
+		job, random := servingJob(2), rand.New(rand.NewPCG(seed, 0))
+		caller, server := job[0], job[1]
+		var onTheirWay []wire.Frame
+		var returned [calls]bool
+		made, replies := 0, 0
+		for step := 0; replies < calls || len(onTheirWay) > 0; step++ {
+			if step > 100_000 {
+				t.Fatalf("with seed %d, only %d calls return", seed, replies)
+			}
+			if made < calls && made-replies < 3 {
+				call(caller, 1, []byte{byte(made)})
+				made++
+			}
+			if random.IntN(10) == 0 {
+				caller.Lost(1)
+			}
+			if len(onTheirWay) > 0 { // Any frame comes next, and may be lost or come again.
+				i := random.IntN(len(onTheirWay))
+				f, fate := onTheirWay[i], random.IntN(10)
+				if fate > 0 {
+					onTheirWay = slices.Delete(onTheirWay, i, i+1)
+				}
+				if fate < 9 {
+					job[f.To.Rank].Receive(f, Sum(f.Payload))
+				}
+			}
+			for _, r := range server.Requests {
+				if returned[r.Data[0]] {
+					t.Fatalf("with seed %d, call %d is handled after it has returned", seed, r.Data[0])
+				}
+			}
+			echoAll(server)
+			for _, r := range caller.Replies {
+				returned[r.Data[0]], replies = true, replies+1
+			}
+			for _, m := range job {
+				m.Flush()
+				onTheirWay, m.Frames, m.Replies = append(onTheirWay, m.Frames...), nil, nil
+			}
+		}
+	}
+}
+
+func TestAServerKeepsNoNumbersOnceTheGapsAmongThemAreClosed(t *testing.T) {
+	job := servingJob(2)
+	caller, server := job[0], job[1]
+	call(caller, 1, nil)
+	caller.Frames = nil
+	for range 10 {
+		call(caller, 1, nil)
+	}
+	converse(job...)
+	caller.Lost(1)
+	if converse(job...); len(caller.Replies) != 11 || len(server.server.callers[0].spent.above) > 0 {
+		t.Errorf("after %d replies it keeps %v", len(caller.Replies), server.server.callers[0].spent)
 	}
 }

@@ -65,7 +65,8 @@ type parcel struct {
 	wire.CallFrame // whose Offset is set when it is sent
 	to             wire.Rank
 	place          *list.Element // in its lane; nil unless it waits there
-	onSent         func()        // may be nil
+	// onSend, if not nil, is called just before it is sent.
+	onSend func()
 }
 
 func newLanes(e *endpoint, t route.Topology, p *pacer) lanes {
@@ -160,14 +161,11 @@ func (ls *lanes) transmit(m *parcel, marker uint32) {
 	if marker != 0 || l.sent-l.marked >= ls.share()/2 || ls.isFull(l) {
 		m.Flags, l.marked, l.markedAt = stateful|wire.AckRequest, l.sent, ls.now
 	}
-	ls.emitCall(m.to, m.CallFrame)
-	if m.onSent != nil {
-		m.onSent()
+	if m.onSend != nil {
+		m.onSend()
 	}
+	ls.emitCall(m.to, m.CallFrame)
 }
-
-// offset returns how much has been sent to a rank's holder.
-func (ls *lanes) offset(to wire.Rank) uint64 { return ls.to[to].sent }
 
 func (ls *lanes) onEcho(f *wire.Frame) {
 	if marker := f.Echo().Marker; marker != 0 && marker <= ls.stall.doubted {

@@ -42,6 +42,7 @@ type server struct {
 // callsFrom is the calls of one rank's holder.
 type callsFrom struct {
 	known map[callKey]*Request
+	spent spentNumbers
 	// missed is the latest attempt in which the server has lacked a request before it was serving.
 	missed wire.Attempt
 }
@@ -90,7 +91,7 @@ func (s *server) miss(f *wire.Frame) {
 func (s *server) onRequest(f *wire.Frame, sum uint64) {
 	c, key := &s.callers[f.From.Rank], callKey{f.Attempt, f.Call().Call}
 	switch {
-	case c.known[key] != nil:
+	case c.spent.has(key):
 	case f.Call().Sum != uint32(sum):
 		s.drop(f, "changed after it was sent")
 	case !s.serves(f.Attempt) && s.waiting+cost(len(f.Payload)) > s.ReceiveBuffer:
@@ -99,6 +100,7 @@ func (s *server) onRequest(f *wire.Frame, sum uint64) {
 		if c.known == nil {
 			c.known = map[callKey]*Request{}
 		}
+		c.spent.add(key)
 		c.known[key] = &Request{From: f.From.Rank, key: key, waiting: new(*f)}
 		s.waiting += cost(len(f.Payload))
 		if s.serves(f.Attempt) {
@@ -123,7 +125,7 @@ func (s *server) endWait(r *Request) {
 func (s *server) answer(r *Request, reply []byte, sum uint64) {
 	if s.callers[r.From].known[r.key] == r {
 		frame := wire.CallFrame{Kind: wire.Reply, Flags: s.replyFlags, Call: r.key.number, Sum: uint32(sum), Payload: reply}
-		r.reply = &parcel{CallFrame: frame, to: r.From, onSent: func() { s.forget(r) }}
+		r.reply = &parcel{CallFrame: frame, to: r.From, onSend: func() { s.forget(r) }}
 		s.lanes.add(r.reply)
 	}
 }
@@ -156,7 +158,9 @@ func (s *server) cancelIf(from wire.Rank, unwanted func(callKey) bool) {
 }
 
 func (s *server) onCancel(f *wire.Frame) {
-	if r := s.callers[f.From.Rank].known[callKey{f.Attempt, f.Call().Call}]; r != nil {
+	c, key := &s.callers[f.From.Rank], callKey{f.Attempt, f.Call().Call}
+	c.spent.add(key)
+	if r := c.known[key]; r != nil {
 		s.cancel(r)
 	}
 }
@@ -165,6 +169,7 @@ func (s *server) onCancel(f *wire.Frame) {
 func (s *server) onQuery(f *wire.Frame) {
 	from, query := f.From.Rank, f.Call()
 	wanted := query.Listed()
+	s.callers[from].spent.addUpTo(callKey{f.Attempt, query.Call})
 	s.cancelIf(from, func(k callKey) bool {
 		_, listed := slices.BinarySearch(wanted, k.number)
 		return k.attempt == f.Attempt && k.number <= query.Call && !listed
@@ -178,11 +183,14 @@ func (s *server) onQuery(f *wire.Frame) {
 	switch {
 	case unknown == nil:
 	case s.serves(f.Attempt):
-		s.emitCall(from, wire.CallFrame{Kind: wire.Unknown, Offset: query.Offset, Payload: unknown})
+		s.emitCall(from, wire.CallFrame{Kind: wire.Unknown, Payload: unknown})
 	default:
 		s.miss(f) // There may still be no room for them.
 	}
 }
 
 // restart forgets the calls of a rank's last holder.
-func (s *server) restart(from wire.Rank) { s.cancelIf(from, func(callKey) bool { return true }) }
+func (s *server) restart(from wire.Rank) {
+	s.cancelIf(from, func(callKey) bool { return true })
+	s.callers[from].spent = spentNumbers{}
+}

@@ -1,14 +1,14 @@
 package wire
 
-// A call is a request and its reply, one frame each. A caller numbers its calls to each rank from 1 in every
-// attempt. Any frame may be lost, repeated or overtaken.
+// A call is a request and its reply, one frame each. A caller numbers the requests that it sends to each worker from 1
+// in every attempt, and one that it sends again gets a new number. Any frame may be lost, repeated or overtaken.
 
 // CallFrame is any frame of a call.
 //
-//	Request  has the request of call number Call.
+//	Request  has request number Call.
 //	Reply    has its reply.
 //	Cancel   says that the caller no longer wants that.
-//	Query    lists which of its calls up to number Call the caller still wants.
+//	Query    lists which of its requests up to number Call the caller still wants. The server takes none of those any more.
 //	Unknown  answers a Query, and lists those for which the server has no request and no unsent reply.
 //	         With Retransmit it lists nothing, and asks for a Query.
 type CallFrame struct {
@@ -18,7 +18,7 @@ type CallFrame struct {
 	Call   uint32
 	Marker uint32
 	// Offset is how much the sender has sent this receiver in the attempt's requests and replies,
-	// with this frame. An Unknown has that of its Query.
+	// with this frame.
 	Offset uint64
 	// Sum is a hash of a request or a reply.
 	Sum     uint32
