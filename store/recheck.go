@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"lockstep/store/internal/backend"
 )
@@ -34,6 +35,13 @@ func WithRecheck(ctx context.Context, r Recheck) context.Context {
 // BeforeListing returns a context for a caller that will compare the sizes of what it publishes with a listing, and that
 // knows that no other Store has been asked to publish the same. On Amazon's S3 that spares Publish a look at each object.
 func BeforeListing(ctx context.Context) context.Context { return backend.BeforeListing(ctx) }
+
+// WithOtherPublishers returns a context for uploads that another process may have begun to publish. S3 can take minutes for that,
+// and call an upload gone meanwhile, so Publish and Discard then look further. until is when the other is known to have
+// been at it last, or zero. On Amazon's S3, no upload counts as gone for some minutes after that.
+func WithOtherPublishers(ctx context.Context, until time.Time) context.Context {
+	return backend.WithOtherPublishers(ctx, until)
+}
 
 // WithReader returns a context whose rechecks leave the reading of large objects to read, which should
 // have another process call ReadBack. If that finds nothing out, the caller reads the object after all.

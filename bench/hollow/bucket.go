@@ -116,6 +116,7 @@ func reply(status int, etag, format string, values ...any) answer {
 			w.Header().Set("ETag", etag)
 		}
 		w.Header().Set("X-Amz-Request-Id", "1")
+		w.Header().Set("Server", "AmazonS3") // which it stands for
 		w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 		w.WriteHeader(status)
 		_, _ = io.WriteString(w, text)

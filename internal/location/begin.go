@@ -122,6 +122,7 @@ func (f *Found) claim(ctx context.Context) error {
 // if one of them got as far as publishing. check must fail if anything in the
 // location might belong to a job that is entitled to it.
 func (f *Found) sweep(ctx context.Context, check func(context.Context) error) error {
+	ctx = store.WithOtherPublishers(ctx, time.Time{})
 	dispose := func(v inventory, ctx context.Context) error { return v.discardFiles(ctx, check, f.overwrites) }
 	if err := f.discardStaged(ctx, check, dispose, f.overwrites); err != nil {
 		return err
@@ -191,6 +192,7 @@ func (o *Owner) discardSpared(ctx context.Context) error {
 	if o.Follows == 0 {
 		return nil
 	}
+	ctx = store.WithOtherPublishers(ctx, time.Time{})
 	isNotAnEarlierJobs := func(u store.Staged) bool { return joblog.JobOf(u.Key) == 0 || joblog.JobOf(u.Key) == o.Job }
 	uploads, err := o.Store.ListStaged(ctx, "")
 	if err != nil {

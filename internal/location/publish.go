@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,11 @@ const Publishers = 512
 // of the job's coordinators may do so at any time. If a file is gone or damaged,
 // the error wraps a control.Failure that asks for a rollback.
 func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
+	if inheritsCommit(log) {
+		ctx = store.WithOtherPublishers(ctx, time.Now())
+	} else if log.Epoch > 1 {
+		ctx = store.WithOtherPublishers(ctx, time.Time{})
+	}
 	if store.IsDirectory(o.Store) { // A remover whose fence is open could put files back after this one has looked.
 		if err := o.Store.CloseFences(ctx); err != nil {
 			return fmt.Errorf("making way for the output: %w", err)
@@ -109,6 +115,16 @@ func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
 		return fmt.Errorf("publishing the output: %w", err)
 	}
 	return nil
+}
+
+// inheritsCommit reports whether an earlier coordinator has saved the last round, and so may have begun to publish it.
+func inheritsCommit(log *joblog.History) bool {
+	for _, e := range slices.Backward(log.Entries[1:]) {
+		if e.Save != nil || e.Takeover != nil {
+			return e.Takeover != nil
+		}
+	}
+	return false
 }
 
 // mostStagings bounds the tries at an upload of the coordinator's own that the store keeps losing.

@@ -46,6 +46,6 @@ An independent review found that any error reply counted as the part's refusal, 
 A later review pointed out that the loss needs two copies of a part, which is ours to prevent. SeaweedFS names itself in the `Server` header of the reply that begins an upload.
 There a part is now never hedged, and gets 30 s of silence. If the server may have got the whole of it and has neither taken nor throttled it, the upload is given up, and the file is written anew under another name.
 
-**Cost.** On that server a slow part holds up its round, and an unanswered one costs its worker's step. We have not measured this on many machines. Behind a proxy that replaces the header, only the earlier fix applies.
+**Cost.** On that server a slow part holds up its round, and an unanswered one costs its worker's step. We have not measured this on many machines. A proxy that replaced the header [undid this](seaweedfs-behind-a-proxy-loses-a-committed-file.md).
 
 **Test.** `TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready` in `store`. We read the header in the source of 4.53, and ran `gen`, two joins and `verify` on 4.18.

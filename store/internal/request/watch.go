@@ -62,6 +62,7 @@ type Watch struct {
 	moving         time.Duration // from its start until then
 	bytes, counted int64         // moved by now, and by then
 	withdrawn      bool
+	keptAlive      bool
 	others         func() int64 // see WithSharedLink; nil if there are none
 	othersCounted  int64        // when the last silence ended
 }
@@ -93,7 +94,7 @@ func (w *Watch) cutWhenSilent(ctx context.Context) {
 func (w *Watch) timeout(ctx context.Context) time.Duration {
 	if w.kind == w.kind.client.UploadingAlone && w.Progress().Bytes >= w.size {
 		return lastChance
-	} else if isAtLeisure(ctx) {
+	} else if isAtLeisure(ctx) || w.isKeptAlive() {
 		return LongestSilence
 	}
 	return w.kind.timeout(w.cuts)
@@ -148,6 +149,20 @@ func (w *Watch) Answered() {
 	w.heard, w.lag, w.longest = w.heard.Add(silence), w.lag+silence, max(w.longest, silence)
 }
 
+// KeptAlive is Answered for a sign that the store is at work on the request. From then on the try is never overdue, and only a long silence ends it.
+func (w *Watch) KeptAlive() {
+	w.Answered()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.keptAlive = true
+}
+
+func (w *Watch) isKeptAlive() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.keptAlive
+}
+
 // A Progress is how a try stands. It is zero for one that has not started.
 type Progress struct {
 	lag, silence, longest, moving time.Duration
@@ -161,6 +176,9 @@ func (w *Watch) Progress() Progress {
 		return Progress{}
 	}
 	silence := time.Since(w.heard)
+	if w.keptAlive {
+		return Progress{0, silence, w.longest, w.moving, w.bytes}
+	}
 	late := max(silence-w.buffered(), 0)
 	return Progress{w.lag + late, silence, max(w.longest, late), w.moving, w.bytes}
 }

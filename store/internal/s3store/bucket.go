@@ -48,6 +48,7 @@ type Bucket struct {
 	lateCreates     request.Pending // losing tries that can undo only a removal, by key
 	lateCompletions request.Pending // losing tries that complete uploads, by id
 	beginnings      request.Pending // uploads that are being begun or given up, by key
+	givenUp         sync.Map        // when a try at completing an upload last ended without its answer, by id
 
 	isAmazons   bool                // which checks its disks, so that what is published needs no recheck
 	published   sync.Map            // has the ids of the uploads that Publish was given before a listing

@@ -157,7 +157,7 @@ const uuid = "00000000-0000-4000-8000-000000000001"
 
 var stagedRows = contract.Staged{Key: "file", Size: 4, Hash: contract.Hash([]byte("rows")), Handle: uuid + " mark 00ff crc"}
 
-func completed() (*http.Response, error) { return replyOf(200, "<Result></Result>") }
+func completed() (*http.Response, error) { return replyOf(200, "<Result><ETag>v</ETag></Result>") }
 
 func (c *completions) answer(r *http.Request) (*http.Response, error) {
 	switch id := r.URL.Query().Get("uploadId"); {

@@ -27,7 +27,7 @@ import (
 // repeated try it shows neither, since the object may have been replaced since the first.
 //
 // A job makes an upload again, under another name, if it is gone or damaged. So complete
-// says that only of one that the store has refused, and never of one that may still land.
+// says that only of one that the store has refused, and never of one that may still land: see underway.go.
 func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *string) error {
 	b := m.bucket
 	if err := request.Await(ctx, b.lateWrites.Matching(m.key)); err != nil {
@@ -37,7 +37,7 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 	waited, hasBegunAgain := time.Duration(0), false
 	for pause := request.FirstPause; ; waited, pause = waited+pause, min(2*pause, 2*completingPause) {
 		refusal := m.askToComplete(ctx, size, ifNoneMatch)
-		if refusal == nil && m.trustsFirstTry && m.completions.Load() == 1 {
+		if refusal == nil && m.trustsFirstTry && m.completions.Load() == 1 && !m.isUnaccounted() {
 			return nil
 		}
 		isRepeated, isDue := pause > completingPause, waited > stuckCompletion && !hasBegunAgain
@@ -54,6 +54,13 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 				refusal = nil
 			}
 		}
+		mayLand := false
+		if isRepeated && (errors.Is(refusal, contract.ErrNotFound) || errors.Is(refusal, errInvalid)) {
+			var err error
+			if mayLand, err = m.mayStillLand(ctx, refusal); err != nil {
+				return fmt.Errorf("publishing %w", err)
+			}
+		}
 		// A hedge may have been answered at once because its twin is doing the work.
 		twins := b.lateCompletions.Matching(m.id)
 		err := m.checkObject(ctx, size)
@@ -67,11 +74,14 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 			return err
 		case refusal == nil:
 			if waited > request.RetryTimeout {
-				return fmt.Errorf("publishing %s: %w: it is still completing the upload after %s; if that never ends, choose another output location",
-					b.URL(m.key), contract.ErrSilent, waited.Round(time.Second))
+				return fmt.Errorf("publishing %w", m.stillCompleting(waited))
+			}
+		case mayLand:
+			if waited > stuckLanding {
+				return fmt.Errorf("publishing %w", m.stillCompleting(waited))
 			}
 		case errors.Is(refusal, errInternal):
-			if isRepeated && waited > request.RetryTimeout {
+			if isRepeated && waited > request.RetryTimeout && (!m.isUnaccounted() || waited > stuckLanding) {
 				return m.destroyIfBroken(ctx, size, ifNoneMatch, refusal)
 			}
 		case errors.Is(refusal, errInvalid):
@@ -101,17 +111,21 @@ func (m *multipart) complete(ctx context.Context, size int64, ifNoneMatch *strin
 func (m *multipart) askToComplete(ctx context.Context, size int64, ifNoneMatch *string) error {
 	b, parts := m.bucket, slices.Clone(m.parts) // a loser may still read them
 	k := b.client.Settling
-	if m.hasLatePart.Load() && !b.isAmazons {
+	if m.mustCompleteAlone() && !b.isAmazons {
 		// SeaweedFS keeps every copy of a part, and a completion deletes all but the newest that it sees.
 		// If a copy lands between two completions that overlap, the second deletes what the first publishes.
 		k = b.client.SettlingAlone
 	}
-	c := request.WithoutValue(k, func(ctx context.Context, _ *request.Watch) error {
+	c := request.WithoutValue(k, func(ctx context.Context, w *request.Watch) error {
 		m.completions.Add(1)
-		_, err := b.api.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		reply := &completionReply{watch: w}
+		out, err := b.api.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, IfNoneMatch: ifNoneMatch,
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}, MpuObjectSize: &size,
-		})
+		}, func(o *s3.Options) { reply.HTTPClient, o.HTTPClient = o.HTTPClient, reply })
+		if reply.mayGoOn(m.id, out, err) {
+			b.givenUp.Store(m.id, time.Now())
+		}
 		return err
 	})
 	c.Follow = func(answer <-chan request.Outcome[struct{}]) {
@@ -153,8 +167,10 @@ func (m *multipart) checkObject(ctx context.Context, size int64) error {
 		return err
 	case m.mark != "" && head.Metadata[markName] != m.mark:
 		return fmt.Errorf("publishing %s: %w", m.bucket.URL(m.key), contract.ErrExists)
-	case aws.ToInt64(head.ContentLength) != size:
-		return fmt.Errorf("publishing %s: %w: it has %d bytes, not %d", m.bucket.URL(m.key), contract.ErrDamaged, aws.ToInt64(head.ContentLength), size)
+	}
+	m.bucket.givenUp.Delete(m.id)
+	if stored := aws.ToInt64(head.ContentLength); stored != size {
+		return fmt.Errorf("publishing %s: %w: it has %d bytes, not %d", m.bucket.URL(m.key), contract.ErrDamaged, stored, size)
 	}
 	return nil
 }

@@ -62,14 +62,17 @@ func TestCompletionsOverlapOnlyIfNoCopyOfAPartCanStillLand(t *testing.T) {
 }
 
 func TestAPartThatAGatewayGaveUpOnCanStillLand(t *testing.T) {
-	for status, isLate := range map[int]bool{http.StatusGatewayTimeout: true, http.StatusServiceUnavailable: false} {
+	for answer, isLate := range map[struct {
+		status int
+		code   string
+	}]bool{{504, ""}: true, {503, ""}: true, {503, "SlowDown"}: false, {400, "BadDigest"}: false} {
 		synctest.Test(t, func(t *testing.T) {
 			s := &smallStore{objects: map[string][]byte{}}
 			var parts atomic.Int64
 			gateway := func(r *http.Request) (*http.Response, error) {
 				reply, err := s.Do(r)
 				if r.URL.Query().Has("partNumber") && parts.Add(1) == 1 {
-					reply.StatusCode = status
+					return errorOf(answer.status, answer.code)
 				}
 				return reply, err
 			}
@@ -77,7 +80,7 @@ func TestAPartThatAGatewayGaveUpOnCanStillLand(t *testing.T) {
 			upload, _ := newBucket(request.NewClient(contract.Limits{}), api, "test", "").Stage(t.Context(), "new")
 			_, _ = upload.Write(someRows)
 			if staged, err := upload.Finish(); err != nil || strings.HasSuffix(staged.Handle, latePart) != isLate {
-				t.Errorf("after a %d the handle is %q: %v", status, staged.Handle, err)
+				t.Errorf("after %v the handle is %q: %v", answer, staged.Handle, err)
 			}
 		})
 	}

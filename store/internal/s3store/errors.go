@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ var (
 	errNoSoundCopy  = errors.New("the store cannot read the object")
 	errExpired      = errors.New("the credentials have expired")
 	errNoAnswer     = errors.New("the reply is incomplete, or is not the store's")
+	// errConflict says that the key has held an object since the upload began, and S3 will never complete it.
+	errConflict = fmt.Errorf("%w", contract.ErrNotFound)
 )
 
 // classify shortens an SDK error, and marks it final unless it may be transient.
@@ -32,10 +35,9 @@ func classify(err error) error {
 	if !ok {
 		return err
 	}
-	mayPass := awserror.MayPass(err)
 	switch {
 	case !awserror.LacksCredentials(err):
-	case mayPass:
+	case awserror.MayPass(err):
 		return fmt.Errorf("the source of the AWS credentials has failed: %w", err)
 	case awserror.IsExpiry(err):
 		return request.Final(fmt.Errorf("%w: %w", errExpired, err))
@@ -50,55 +52,135 @@ func classify(err error) error {
 	if !ok {
 		return reply.Err
 	}
-	status, code := reply.HTTPStatusCode(), answer.ErrorCode()
-	err = request.FromServer(fmt.Errorf("the store answered %d %s", status, strings.TrimSuffix(code+": "+answer.ErrorMessage(), ": ")))
-	switch {
-	case code == "NoSuchBucket":
-		return request.Final(errors.New("the bucket does not exist"))
-	case status == http.StatusNotFound && code == "NotFound" && reply.RequestID == "":
-		// It has neither S3's body, for want of which the SDK made that code up, nor S3's
-		// header. A gateway with no server behind it says the same of every key.
-		return fmt.Errorf("%w: %w", errNoAnswer, err)
-	case status == http.StatusNotFound:
-		return request.Final(contract.ErrNotFound)
-	case code == "ConditionalRequestConflict" && operation.OperationName == "CompleteMultipartUpload":
-		return request.Final(contract.ErrNotFound) // The key has held an object since the upload began, and S3 will never complete it.
-	case status == http.StatusInternalServerError && operation.OperationName == "CompleteMultipartUpload":
-		return request.Final(fmt.Errorf("%w: %w", errInternal, err))
-	case status == http.StatusInternalServerError:
-		return fmt.Errorf("%w: %w", errInternal, err)
-	case status == http.StatusPreconditionFailed:
-		return request.Final(errPrecondition)
-	case status == http.StatusRequestedRangeNotSatisfiable:
-		return request.Final(contract.ErrShort)
-	case status == http.StatusMovedPermanently, status == http.StatusTemporaryRedirect, code == "AuthorizationHeaderMalformed" && strings.Contains(answer.ErrorMessage(), "region"):
-		return request.Final(fmt.Errorf("%w: %w", errMoved, err))
-	case code == "InvalidPart" && strings.Contains(answer.ErrorMessage(), "same length"):
-		return request.Final(fmt.Errorf("%w (%w)", contract.ErrEqualParts, err))
-	case status == http.StatusBadRequest && strings.HasPrefix(operation.OperationName, "List") && strings.Contains(answer.ErrorMessage(), "delimiter"):
-		return request.Final(fmt.Errorf("%w (%w)", contract.ErrOnlyFolders, err))
-	case code == "InvalidPart", code == "InvalidRequest", code == "EntityTooSmall":
-		return request.Final(fmt.Errorf("%w: %w", errInvalid, err))
-	case status == http.StatusNotImplemented:
-		return request.Final(fmt.Errorf("%w: %w", errors.ErrUnsupported, err))
-	case status == http.StatusInsufficientStorage:
-		return fmt.Errorf("%w: %w", syscall.ENOSPC, err)
-	case awserror.IsExpiry(operation) && mayPass:
-		return fmt.Errorf("%w: %w", errExpired, err)
-	case awserror.IsExpiry(operation):
-		return request.Final(fmt.Errorf("%w: %w", errExpired, err))
-	case code == "SlowDownRead": // MinIO's word for an object of which too few of its disks have a sound copy
-		return fmt.Errorf("%w: %w: %w", request.ErrThrottled, errNoSoundCopy, err)
-	case awserror.IsThrottling(operation):
-		return fmt.Errorf("%w: %w", request.ErrThrottled, err)
-	case http.StatusText(status) == "": // A gateway's own, such as 499 for a request that was cancelled on its way
-		return err
-	case mayPass, status < 300, slices.Contains(transientStatuses, status), slices.Contains(transientCodes, code):
-		return err
-	case status == http.StatusForbidden:
-		return request.Final(fmt.Errorf("%w: %w", fs.ErrPermission, err))
+	r := refusal{
+		operation: operation.OperationName, status: reply.HTTPStatusCode(), code: answer.ErrorCode(), message: answer.ErrorMessage(),
+		hasID: reply.RequestID != "", cause: err,
 	}
-	return request.Final(err)
+	return r.meaning()
+}
+
+// A refusal is a reply that is not a success.
+type refusal struct {
+	operation, code, message string
+	status                   int
+	hasID                    bool
+	cause                    error
+}
+
+// A rule gives the refusals that it matches a meaning, which is passing or final.
+type rule struct {
+	matches func(refusal) bool
+	means   func(said error) error
+}
+
+// rules go by the code first. S3 may send an error in the body of a 200, and the SDK then calls its status 500 whatever it is.
+var rules = []rule{
+	{hasCode("NoSuchBucket"), only(errors.New("the bucket does not exist"))},
+	{hasCode("NoSuchUpload"), only(contract.ErrNotFound)},
+	{both(completes, hasCode("ConditionalRequestConflict")), only(errConflict)},
+	{hasCode("PreconditionFailed"), only(errPrecondition)},
+	{both(hasCode("AuthorizationHeaderMalformed"), says("region")), final(errMoved)},
+	{both(hasCode("InvalidPart"), says("same length")), explained(contract.ErrEqualParts)},
+	{both(hasStatus(http.StatusBadRequest), both(lists, says("delimiter"))), explained(contract.ErrOnlyFolders)},
+	{hasCode("InvalidPart", "InvalidRequest", "EntityTooSmall"), final(errInvalid)},
+	{both(isExpiry, mayPass), passing(errExpired)},
+	{isExpiry, final(errExpired)},
+	// MinIO's word for an object of which too few of its disks have a sound copy
+	{hasCode("SlowDownRead"), passing(fmt.Errorf("%w: %w", request.ErrThrottled, errNoSoundCopy))},
+	{both(hasStatus(http.StatusInternalServerError), hasCode("AccessDenied")), final(fs.ErrPermission)},
+	{isThrottling, passing(request.ErrThrottled)},
+	{hasCode(transientCodes...), asSaid},
+
+	// It has neither S3's body, for want of which the SDK made that code up, nor S3's
+	// header. A gateway with no server behind it says the same of every key.
+	{both(hasCode("NotFound"), func(r refusal) bool { return !r.hasID }), passing(errNoAnswer)},
+	{hasStatus(http.StatusNotFound), only(contract.ErrNotFound)},
+	{both(completes, hasStatus(http.StatusInternalServerError)), final(errInternal)},
+	{hasStatus(http.StatusInternalServerError), passing(errInternal)},
+	{hasStatus(http.StatusPreconditionFailed), only(errPrecondition)},
+	{hasStatus(http.StatusRequestedRangeNotSatisfiable), only(contract.ErrShort)},
+	{hasStatus(http.StatusMovedPermanently, http.StatusTemporaryRedirect), final(errMoved)},
+	{hasStatus(http.StatusNotImplemented), final(errors.ErrUnsupported)},
+	{hasStatus(http.StatusInsufficientStorage), passing(syscall.ENOSPC)},
+	// A gateway's own, such as 499 for a request that was cancelled on its way
+	{func(r refusal) bool { return http.StatusText(r.status) == "" || r.status < http.StatusMultipleChoices }, asSaid},
+	{mayPass, asSaid},
+	{hasStatus(transientStatuses...), asSaid},
+	{hasStatus(http.StatusForbidden), final(fs.ErrPermission)},
+}
+
+func (r refusal) meaning() error {
+	said := request.FromServer(fmt.Errorf("the store answered %d %s", r.status, strings.TrimSuffix(r.code+": "+r.message, ": ")))
+	for _, rule := range rules {
+		if rule.matches(r) {
+			return rule.means(said)
+		}
+	}
+	return request.Final(said)
+}
+
+func hasCode(codes ...string) func(refusal) bool {
+	return func(r refusal) bool { return slices.Contains(codes, r.code) }
+}
+
+func hasStatus(statuses ...int) func(refusal) bool {
+	return func(r refusal) bool { return slices.Contains(statuses, r.status) }
+}
+
+func says(words string) func(refusal) bool {
+	return func(r refusal) bool { return strings.Contains(r.message, words) }
+}
+
+func both(a, b func(refusal) bool) func(refusal) bool {
+	return func(r refusal) bool { return a(r) && b(r) }
+}
+
+func completes(r refusal) bool { return r.operation == "CompleteMultipartUpload" }
+func lists(r refusal) bool     { return strings.HasPrefix(r.operation, "List") }
+func mayPass(r refusal) bool   { return awserror.MayPass(r.cause) }
+func isExpiry(r refusal) bool  { return awserror.IsExpiry(r.cause) }
+
+// isThrottling takes the code that goes with a 503 too.
+func isThrottling(r refusal) bool {
+	return awserror.IsThrottling(r.cause) || r.code == "ServiceUnavailable"
+}
+
+func asSaid(said error) error { return said }
+
+func passing(meaning error) func(error) error {
+	return func(said error) error { return fmt.Errorf("%w: %w", meaning, said) }
+}
+
+func final(meaning error) func(error) error {
+	return func(said error) error { return request.Final(passing(meaning)(said)) }
+}
+
+func explained(meaning error) func(error) error {
+	return func(said error) error { return request.Final(fmt.Errorf("%w (%w)", meaning, said)) }
+}
+
+func only(meaning error) func(error) error {
+	return func(error) error { return request.Final(meaning) }
+}
+
+// mayHaveActed reports whether the store may carry out, or have carried out, a request that has ended with an error of the SDK.
+// It has not if it was never reached, or has refused. A bare 503 may be a proxy's, which has given up on a store that goes on.
+func mayHaveActed(err error) bool {
+	if dialing, ok := errors.AsType[*net.OpError](err); err == nil || ok && dialing.Op == "dial" || awserror.LacksCredentials(err) {
+		return false
+	}
+	reply, ok := errors.AsType[*awshttp.ResponseError](err)
+	if !ok {
+		return true
+	}
+	switch status := reply.HTTPStatusCode(); {
+	case status == http.StatusServiceUnavailable:
+		return !isStoresError(err)
+	case status == http.StatusRequestTimeout, http.StatusText(status) == "":
+		return true
+	default:
+		return status < http.StatusMultipleChoices || status >= http.StatusInternalServerError
+	}
 }
 
 // These may pass too, though the SDK would not try again.
@@ -113,4 +195,12 @@ func unlessNotFound(err error) error {
 		return nil
 	}
 	return err
+}
+
+// isStoresError reports whether an error of the SDK is the store's own word that it is through with a request.
+// For a reply without S3's body, the SDK makes a code of the status.
+func isStoresError(err error) bool {
+	reply, wasSent := errors.AsType[*awshttp.ResponseError](err)
+	answer, isAnswered := errors.AsType[smithy.APIError](err)
+	return wasSent && isAnswered && (reply.RequestID != "" || answer.ErrorCode() != strings.ReplaceAll(http.StatusText(reply.HTTPStatusCode()), " ", ""))
 }

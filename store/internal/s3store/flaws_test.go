@@ -1,8 +1,11 @@
 package s3store
 
 import (
+	"encoding/base64"
 	"errors"
+	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -36,30 +39,58 @@ func TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready(t *testing.T) {
 	for name, first := range map[string]struct {
 		takes      time.Duration
 		status     int
+		code       string
 		sent       int64
 		isFinished bool
 	}{
-		"slow":              {15 * time.Second, http.StatusOK, 1, true},
-		"very slow":         {2 * time.Minute, http.StatusOK, 1, true},
-		"silent":            {time.Hour, http.StatusOK, 1, false},
-		"a gateway gave up": {0, http.StatusGatewayTimeout, 1, false},
-		"throttled":         {0, http.StatusServiceUnavailable, 2, true},
+		"slow":              {15 * time.Second, http.StatusOK, "", 1, true},
+		"very slow":         {2 * time.Minute, http.StatusOK, "", 1, true},
+		"silent":            {time.Hour, http.StatusOK, "", 1, false},
+		"a gateway gave up": {0, http.StatusGatewayTimeout, "", 1, false},
+		"a proxy's 503":     {0, http.StatusServiceUnavailable, "", 1, false},
+		"throttled":         {0, http.StatusServiceUnavailable, "SlowDown", 2, true},
 	} {
+		for _, server := range []string{"SeaweedFS 30GB 4.53", "nginx", ""} {
+			synctest.Test(t, func(t *testing.T) {
+				var parts atomic.Int64
+				b := serverWith("Server", server, func(r *http.Request, reply *http.Response) error {
+					if !r.URL.Query().Has("partNumber") || parts.Add(1) > 1 {
+						return nil
+					}
+					if reply.StatusCode = first.status; first.code != "" {
+						reply.Body = io.NopCloser(strings.NewReader("<Error><Code>" + first.code + "</Code></Error>"))
+					}
+					return request.Sleep(r.Context(), first.takes)
+				})
+				upload, _ := b.Stage(t.Context(), "new")
+				_, _ = upload.Write(someRows)
+				_, err := upload.Finish()
+				isMadeAgain := errors.Is(err, contract.ErrNotFound) && errors.Is(err, contract.ErrSilent)
+				if time.Sleep(time.Minute); parts.Load() != first.sent || first.isFinished != (err == nil) || first.isFinished == isMadeAgain {
+					t.Errorf("%s, on %q: the part was sent %d times, and the upload has ended with %v", name, server, parts.Load(), err)
+				}
+			})
+		}
+	}
+}
+
+func TestAServerThatIsKnownToReplaceAPartGetsItsHedge(t *testing.T) {
+	minIOs := base64.RawURLEncoding.EncodeToString([]byte(uuid + "." + uuid + "x1700000000000000000"))
+	for server, id := range map[string]string{"AmazonS3": "id", "MinIO": "id", "VERSITYGW": "id", "nginx": minIOs} {
 		synctest.Test(t, func(t *testing.T) {
 			var parts atomic.Int64
-			b := serverWith("Server", "SeaweedFS 30GB 4.53", func(r *http.Request, reply *http.Response) error {
-				if !r.URL.Query().Has("partNumber") || parts.Add(1) > 1 {
-					return nil
+			b := serverWith("Server", server, func(r *http.Request, reply *http.Response) error {
+				if r.URL.Query().Has("uploads") {
+					reply.Body = io.NopCloser(strings.NewReader("<Result><UploadId>" + id + "</UploadId></Result>"))
+				} else if parts.Add(1) == 1 {
+					return request.Sleep(r.Context(), time.Hour)
 				}
-				reply.StatusCode = first.status
-				return request.Sleep(r.Context(), first.takes)
+				return nil
 			})
 			upload, _ := b.Stage(t.Context(), "new")
 			_, _ = upload.Write(someRows)
-			_, err := upload.Finish()
-			isMadeAgain := errors.Is(err, contract.ErrNotFound) && errors.Is(err, contract.ErrSilent)
-			if time.Sleep(time.Minute); parts.Load() != first.sent || first.isFinished != (err == nil) || first.isFinished == isMadeAgain {
-				t.Errorf("%s: the part was sent %d times, and the upload has ended with %v", name, parts.Load(), err)
+			if _, err := upload.Finish(); err != nil || parts.Load() != 2 {
+				t.Errorf("%s was sent the part %d times: %v", server, parts.Load(), err)
 			}
 		})
 	}

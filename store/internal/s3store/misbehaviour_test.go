@@ -52,7 +52,7 @@ func (s *smallStore) Do(r *http.Request) (*http.Response, error) {
 		return s.page(query.Get("key-marker"), "Upload", "NextKeyMarker")
 	case query.Has("uploads"):
 		s.mark = r.Header.Get("X-Amz-Meta-" + markName)
-		return replyOf(200, "<Result><UploadId>id</UploadId></Result>")
+		return replyOf(200, "<Result><UploadId>id</UploadId></Result>", "Server", "MinIO")
 	case query.Has("partNumber"):
 		s.part = string(sent)
 		return replyOf(200, "", "ETag", "part")

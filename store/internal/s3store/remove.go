@@ -166,15 +166,20 @@ func (b *Bucket) Discard(ctx context.Context, uploads []contract.Staged) error {
 }
 
 func (b *Bucket) discard(ctx context.Context, s contract.Staged) error {
-	if s.Hash == "" {
-		return b.abort(ctx, s.Key, s.ID())
+	m := &multipart{bucket: b, key: s.Key, id: s.ID()}
+	if s.Hash != "" {
+		var err error
+		if m, err = b.resume(s); err != nil {
+			return unlessNotFound(err)
+		}
 	}
-	m, err := b.resume(s)
-	if err != nil {
-		return unlessNotFound(err)
+	if err := b.askToAbort(ctx, s.Key, m.id); !errors.Is(err, contract.ErrNotFound) {
+		return err
 	}
-	if err := b.askToAbort(ctx, s.Key, m.id); !errors.Is(err, contract.ErrNotFound) || !s.MayHide() {
-		return unlessNotFound(err)
+	if s.Hash != "" && s.MayHide() {
+		if err := m.discardHidden(ctx, s.Size); err != nil {
+			return err
+		}
 	}
-	return m.discardHidden(ctx, s.Size)
+	return m.awaitLanding(ctx, s.Size)
 }

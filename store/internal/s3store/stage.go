@@ -3,8 +3,10 @@ package s3store
 import (
 	"context"
 	"crypto/rand"
-	"errors"
+	"encoding/base64"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,7 +37,7 @@ type multipart struct {
 	beginErr      error
 	begunAt       time.Time // by the store's clock, if it tells that
 	flaws
-	// hasLatePart is whether the store got a whole part and neither took nor throttled it, so that it may still store that copy.
+	// hasLatePart is whether the store got a whole part and neither took nor refused it, so that it may still store that copy.
 	hasLatePart atomic.Bool
 	// completions counts the tries at completing it. trustsFirstTry says that nobody has made one before, and that a listing will follow.
 	completions    atomic.Int32
@@ -64,22 +66,39 @@ type creation struct {
 	flaws
 }
 
-// flaws are the ways in which a server loses an object if two completions of its upload overlap.
+// flaws are the ways in which a server may lose an object if two completions of its upload overlap.
 // That cannot be ruled out, since a coordinator may follow one whose request is still running.
 type flaws struct {
 	// LocalStack begins each completion by emptying the object.
 	emptiesObjects bool
-	// SeaweedFS keeps every copy of a part, and a completion deletes all but the newest that it sees.
-	// If a copy lands between the two, the second deletes what the first publishes.
+	// SeaweedFS keeps every copy of a part, and a completion deletes all but the newest that it sees. If a copy lands
+	// between the two, the second deletes what the first publishes. Any server that we do not know may be that one.
 	keepsCopies bool
 }
 
-// errPartUnanswered has the file written anew, as another upload.
-var errPartUnanswered = fmt.Errorf("%w, and SeaweedFS may lose a part that is sent twice, so %w", contract.ErrSilent, backend.ErrStagedGone)
+// replaceParts are the names, in the Server header, of those that are known to replace a part which is sent twice.
+var replaceParts = []string{"amazons3", "minio", "versitygw"}
 
-func flawsOf(answer middleware.Metadata) flaws {
-	reply, ok := awsmiddleware.GetRawResponse(answer).(*smithyhttp.Response)
-	return flaws{ok && reply.Header.Get("X-Localstack") != "", ok && strings.HasPrefix(reply.Header.Get("Server"), "SeaweedFS")}
+// isMinIOs knows its uploads behind a proxy too, which is how it is usually run. Their ids encode two UUIDs with a dot between them.
+func isMinIOs(id string) bool {
+	text, err := base64.RawURLEncoding.DecodeString(id)
+	deployment, rest, _ := strings.Cut(string(text), ".")
+	upload, _, _ := strings.Cut(rest, "x")
+	return err == nil && contract.IsUUID(deployment) && contract.IsUUID(upload)
+}
+
+// errPartUnanswered has the file written anew, as another upload.
+var errPartUnanswered = fmt.Errorf("%w, and this server may lose a part that is sent twice, so %w", contract.ErrSilent, backend.ErrStagedGone)
+
+func (b *Bucket) flawsOf(id string, answer middleware.Metadata) flaws {
+	var header http.Header
+	if reply, ok := awsmiddleware.GetRawResponse(answer).(*smithyhttp.Response); ok {
+		header = reply.Header
+	}
+	isLocalStack, name := header.Get("X-Localstack") != "", strings.ToLower(header.Get("Server"))
+	isKnown := b.isAmazons || isLocalStack || isMinIOs(id) ||
+		slices.ContainsFunc(replaceParts, func(known string) bool { return strings.HasPrefix(name, known) })
+	return flaws{emptiesObjects: isLocalStack, keepsCopies: !isKnown}
 }
 
 func (m *multipart) create(ctx context.Context, _ *request.Watch) (creation, error) {
@@ -97,7 +116,7 @@ func (m *multipart) create(ctx context.Context, _ *request.Watch) (creation, err
 		return creation{}, errNoAnswer
 	}
 	at, _ := awsmiddleware.GetServerTime(out.ResultMetadata)
-	return creation{*out.UploadId, at, flawsOf(out.ResultMetadata)}, nil
+	return creation{*out.UploadId, at, b.flawsOf(*out.UploadId, out.ResultMetadata)}, nil
 }
 
 // abortTwin removes the second upload that a losing try of create makes.
@@ -138,16 +157,13 @@ func (m *multipart) Write(ctx context.Context, p backend.Part) error {
 		out, err := b.api.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, PartNumber: number, Body: request.Body(w, p.Data), ChecksumCRC32: sum,
 		}, unsigned)
-		if err != nil && !errors.Is(classify(err), request.ErrThrottled) && w.Progress().Bytes >= request.TotalSize(p.Data) {
+		if mayHaveActed(err) && w.Progress().Bytes >= request.TotalSize(p.Data) {
 			m.hasLatePart.Store(true)
 		}
 		return out, err
 	}})
 	if err != nil {
 		return err
-	}
-	if m.emptiesObjects { // Every upload is spared the hedge of its completion.
-		m.hasLatePart.Store(true)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -158,7 +174,10 @@ func (m *multipart) Write(ctx context.Context, p backend.Part) error {
 	return nil
 }
 
-// latePart ends the handle of an upload that has one.
+// mustCompleteAlone reports whether two completions that overlap could do harm. A proxy too may send a part twice.
+func (m *multipart) mustCompleteAlone() bool { return m.hasLatePart.Load() || m.flaws != flaws{} }
+
+// latePart ends the handle of an upload that must.
 const latePart = " late"
 
 // Handle is the upload's id and mark, then each part's ETag and checksum. The
@@ -170,7 +189,7 @@ func (m *multipart) Handle(parts int) string {
 	for _, p := range m.parts[:parts] {
 		fields = append(fields, etag(p.ETag), *p.ChecksumCRC32)
 	}
-	if m.hasLatePart.Load() {
+	if m.mustCompleteAlone() {
 		return strings.Join(fields, " ") + latePart
 	}
 	return strings.Join(fields, " ")

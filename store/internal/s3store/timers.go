@@ -16,6 +16,10 @@ const (
 	completingPause = time.Second
 	// stuckCompletion is how long the store may be at work on a completion before it is asked to begin again.
 	stuckCompletion = request.RetryTimeout / 2
+	// longestCompletion is how long one may go on unseen. Amazon says "several minutes".
+	longestCompletion = 5 * time.Minute
+	// stuckLanding ends the wait for one. It leaves time to ask again after longestCompletion.
+	stuckLanding = longestCompletion + request.RetryTimeout
 	// firstLease is how long a remover has for its look and its removals. The store's time may be told 2 s late.
 	firstLease = 4 * time.Second
 	// leaseMargin is for a store that counts in whole seconds, and for a removal that it has just accepted.

@@ -1,0 +1,17 @@
+# SeaweedFS behind a proxy lost a committed file
+
+Behind a proxy that replaces the `Server` header, a job passed its recheck, and its file was unreadable after the store's next vacuum.
+
+**Found by** an independent test on SeaweedFS 4.53, with a part that was held up for 20 s and a slow filer. The manual had told users to pass the header on.
+
+**Cause.** [The earlier fix](seaweedfs-lost-files-at-a-vacuum.md) took every server for safe unless it called itself SeaweedFS. It also took any 503 for the store's refusal of a part, though a proxy sends that after it has passed the part on.
+
+**Fix.** A part is sent twice only to servers that are known to replace it: Amazon's S3, MinIO, versitygw and LocalStack. MinIO usually runs behind nginx, so it is also known by the form of its upload ids. A 503 is a refusal only if it is the store's own. On other servers no completion is hedged either, since a proxy may repeat a part by itself.
+
+**A try that failed.** We first marked such uploads as having a late part after their first part, which refused every second part. A test of rechecks caught it.
+
+**Not chosen.** To take a failed copy in the recheck for damage. No upload with two copies of a part is published there any more. To know versitygw by its ids too: they are plain UUIDs, which any server may have.
+
+**Cost.** On a server that we do not know, and on versitygw behind such a proxy, a slow part holds up its round, and a lost reply to one costs its worker.
+
+**Tests.** `TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready` and `TestAServerThatIsKnownToReplaceAPartGetsItsHedge` in `store/internal/s3store`.
