@@ -35,7 +35,7 @@ So does a remover whose delete got no answer, and every job in a location where 
 **What went wrong.** A signer given as an option of one operation was silently not used, and the deletes were not presigned. The test with a held request showed it.
 Two things were seen by reading: a transport's error quotes the URL, which now has the session's token, so that is cut off; and renaming a file onto another link to itself does nothing, so the bin is emptied after each file.
 
-**What is left.** A server that accepts a delete and stalls, and LocalStack, which checks no signature: `TestALateRemovalThatTheStoreAcceptsCanTakeALaterSuccess`. Files that are restored on S3 while a lease is running, with no job finished in between, are
+**What is left.** A server that accepts a delete and stalls, and LocalStack, which checks no signature: `TestGapALateRemovalThatTheStoreAcceptsCanTakeALaterSuccess`. Files that are restored on S3 while a lease is running, with no job finished in between, are
 still an unfinished `--overwrite`'s to remove. None of this has run on Amazon's S3.
 
 **Tests.** `TestAnOverwriteThatIsPausedAtAnyStepRemovesNothingOfARestoredOutput` in `internal/location`, `fence_test.go` in both of `store`'s back ends, and on versitygw and MinIO

@@ -23,7 +23,7 @@ Since a kept seal is an ordinary file of the log, `_SUCCESS`, `verify`, rollback
 |---|---|---|
 | S3's least part | An upload that expects seals never cuts off a part unless 5 MiB stay behind, so any wave of that size can be sealed | Sending a short last part and then its bytes again under another number: with checksums, part numbers must be consecutive. Padding: up to 5 MiB of link a seal |
 | A wave that is too small | The writer goes on without a seal, or ends the file. The caller decides | |
-| A directory | An open seal is published as a copy of the first bytes. A file that has ended is linked, as before | Cutting the file: a paused writer has it open, and would write into the published file |
+| A directory | An open seal is published as a copy of the first bytes, which are [moved](bugs/sealed-file-needs-its-room-twice.md). A file that has ended is linked, as before | Cutting the file: a paused writer has it open, and would write into the published file |
 | The fence for that copy | Copies lie in a folder for each upload, which `Discard` removes after the upload | A plain temporary file: a publisher that was paused in the copy could link it after the upload had been discarded |
 | A replacement's file names | It begins above every number that a seal of its rank can name | The incarnation in the name, which changes a format that users see |
 | Orders | The latest one says everything, so it can be repeated and need not be numbered | A queue of deals, with acknowledgements |

@@ -29,7 +29,8 @@ func CheckRemovable(ctx context.Context, s Store, keys []string) error {
 }
 
 // CheckPublishable fails if one of the uploads could not be published as it is named, once the keys that are going have been
-// removed. A bucket can hold any. It makes nothing visible.
+// removed. A bucket can hold any. It makes nothing visible. It takes the room that publishing needs, and after that
+// no other seal of the same uploads can be published.
 func CheckPublishable(ctx context.Context, s Store, uploads []Staged, going []string) error {
 	return dirstore.CheckPublishable(ctx, s, uploads, going)
 }

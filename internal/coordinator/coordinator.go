@@ -412,7 +412,7 @@ func (c *Coordinator) takeOver(ctx context.Context, found *location.Found, submi
 			return err
 		}
 	}
-	if err := log.Mend(ctx, found.Store); err != nil {
+	if err := log.Mend(ctx, found.Store, e.Takeover.Resumed); err != nil {
 		return fmt.Errorf("writing the job's log: %w", err)
 	}
 	if err := found.Append(ctx, e); err != nil {

@@ -63,7 +63,7 @@ func (c *caller) call(to wire.Rank, request []byte, sum uint64) CallID {
 		c.awaited++
 	}
 	s.calls++
-	id, p := CallID{to, s.calls}, &parcel{CallFrame: wire.CallFrame{Kind: wire.Request, Sum: uint32(sum), Payload: request}, to: to}
+	id, p := CallID{to, s.calls}, &parcel{CallFrame: wire.CallFrame{Kind: wire.Request, Sum: c.callSum(sum), Payload: request}, to: to}
 	p.onSend = func() {
 		delete(s.sent, p.Call)
 		s.last++
@@ -101,7 +101,7 @@ func (c *caller) onReply(f *wire.Frame, sum uint64) {
 	reply := f.Call()
 	switch id := (CallID{f.From.Rank, c.servers[f.From.Rank].sent[reply.Call]}); {
 	case f.Attempt != c.here.attempt || c.end(id) == nil:
-	case reply.Sum != uint32(sum):
+	case reply.Sum != c.callSum(sum):
 		c.fail(&Failure{Diverged: true, Reason: fmt.Sprintf("%v changed a reply to rank %d after its handler had returned it", f.From, c.Self.Rank)})
 	default:
 		c.Replies = append(c.Replies, Reply{id, reply.Payload, reply.Flags.Has(wire.Stateful)})

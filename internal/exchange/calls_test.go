@@ -332,3 +332,18 @@ func TestAServerKeepsNoNumbersOnceTheGapsAmongThemAreClosed(t *testing.T) {
 		t.Errorf("after %d replies it keeps %v", len(caller.Replies), server.server.callers[0].spent)
 	}
 }
+
+func TestNoCallPassesBetweenTwoHistoriesOfAJob(t *testing.T) {
+	for _, opener := range []string{"restored", "frozen"} {
+		server, caller := opened(zero, 2), opened(one, 2)
+		caller.SetOpener(opener)
+		call(caller, 0, []byte("early"))
+		settle(caller, server)
+		server.SetOpener("restored")
+		server.Serve()
+		call(caller, 0, []byte("late"))
+		if _, handled := converse(caller, server); (handled == 2) != (opener == "restored") || handled == 1 || len(caller.Replies) != handled {
+			t.Errorf("of the %s run's requests, %d are handled and %d answered", opener, handled, len(caller.Replies))
+		}
+	}
+}

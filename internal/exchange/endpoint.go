@@ -92,6 +92,8 @@ type endpoint struct {
 	// disagreement, if not nil, is how the attempt will fail at failAt.
 	disagreement *Failure
 	failAt       time.Duration
+	// opener is the hash of what SetOpener was given.
+	opener uint32
 }
 
 // emit addresses f to r's holder. If there is none yet the frame is dropped, and
@@ -165,3 +167,6 @@ type auditKey struct {
 func (a *auditFilter) covers(r wire.Rank) bool {
 	return uint(r) < uint(len(a.replaced)) && (len(a.replaced) <= auditAllUpTo || a.replaced[r])
 }
+
+// callSum returns the Sum in the frame of a request or a reply whose payload has some sum.
+func (e *endpoint) callSum(sum uint64) uint32 { return uint32(sum) ^ e.opener }

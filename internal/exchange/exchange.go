@@ -169,6 +169,9 @@ func (x *Exchange) Begin(attempt wire.Attempt) {
 	})
 }
 
+// SetOpener is Machine.SetOpener.
+func (x *Exchange) SetOpener(name string) { x.do(func() { x.m.SetOpener(name) }) }
+
 // Repeat is Machine.Repeat.
 func (x *Exchange) Repeat() { x.do(x.m.Repeat) }
 

@@ -36,6 +36,10 @@ func NewMachine(c Config) *Machine {
 	return m
 }
 
+// SetOpener follows Begin, with a name that tells the attempt from one with the same numbers in another history of the job.
+// Requests and replies pass only between workers that have the same. Streams need none, since their totals would not add up.
+func (m *Machine) SetOpener(name string) { m.opener = uint32(Sum([]byte(name))) }
+
 // Begin starts an attempt, and forgets every stream and call of those before it. What is
 // known of the link, in the pacer and the round-trip times, stays.
 func (m *Machine) Begin(attempt wire.Attempt) {

@@ -18,6 +18,7 @@ type Request struct {
 	key callKey
 	// waiting is its frame, until it is given to the driver.
 	waiting *wire.Frame
+	sum     uint64  // of its payload
 	reply   *parcel // nil until it is answered
 }
 
@@ -92,8 +93,6 @@ func (s *server) onRequest(f *wire.Frame, sum uint64) {
 	c, key := &s.callers[f.From.Rank], callKey{f.Attempt, f.Call().Call}
 	switch {
 	case c.spent.has(key):
-	case f.Call().Sum != uint32(sum):
-		s.drop(f, "changed after it was sent")
 	case !s.serves(f.Attempt) && s.waiting+cost(len(f.Payload)) > s.ReceiveBuffer:
 		s.miss(f)
 	default:
@@ -101,7 +100,7 @@ func (s *server) onRequest(f *wire.Frame, sum uint64) {
 			c.known = map[callKey]*Request{}
 		}
 		c.spent.add(key)
-		c.known[key] = &Request{From: f.From.Rank, key: key, waiting: new(*f)}
+		c.known[key] = &Request{From: f.From.Rank, key: key, waiting: new(*f), sum: sum}
 		s.waiting += cost(len(f.Payload))
 		if s.serves(f.Attempt) {
 			s.start(c.known[key])
@@ -109,7 +108,13 @@ func (s *server) onRequest(f *wire.Frame, sum uint64) {
 	}
 }
 
+// start checks a request only now, since one that came before its attempt had no opener to go by.
 func (s *server) start(r *Request) {
+	if r.waiting.Call().Sum != s.callSum(r.sum) {
+		s.drop(r.waiting, "changed after it was sent")
+		s.cancel(r)
+		return
+	}
 	s.recordOnce(event.Used, r.waiting, "")
 	r.Data = r.waiting.Payload
 	s.endWait(r)
@@ -124,7 +129,7 @@ func (s *server) endWait(r *Request) {
 // answer queues a reply, unless it is no longer wanted.
 func (s *server) answer(r *Request, reply []byte, sum uint64) {
 	if s.callers[r.From].known[r.key] == r {
-		frame := wire.CallFrame{Kind: wire.Reply, Flags: s.replyFlags, Call: r.key.number, Sum: uint32(sum), Payload: reply}
+		frame := wire.CallFrame{Kind: wire.Reply, Flags: s.replyFlags, Call: r.key.number, Sum: s.callSum(sum), Payload: reply}
 		r.reply = &parcel{CallFrame: frame, to: r.From, onSend: func() { s.forget(r) }}
 		s.lanes.add(r.reply)
 	}

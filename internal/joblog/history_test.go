@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -42,6 +43,7 @@ type distantStore struct {
 	entries map[string][]byte
 	broken  string
 	reads   atomic.Int64
+	mu      sync.Mutex
 }
 
 func newDistantStore(t *testing.T, entries uint32) *distantStore {
@@ -59,6 +61,8 @@ func newDistantStore(t *testing.T, entries uint32) *distantStore {
 }
 
 func (s *distantStore) Create(_ context.Context, key string, data []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.entries[key] != nil {
 		return store.ErrExists
 	}
@@ -72,6 +76,8 @@ func (s *distantStore) Get(_ context.Context, key string) ([]byte, error) {
 	if key == s.broken {
 		return nil, store.ErrSilent
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if data, ok := s.entries[key]; ok {
 		return data, nil
 	}

@@ -31,6 +31,11 @@ func CopyKey(job wire.Job, n uint32) string {
 	return fmt.Sprintf("%slog-copy/%08d.json", JobPrefix(job), n)
 }
 
+// spareKey returns where a third copy is kept, if one of the two is damaged.
+func spareKey(job wire.Job, n uint32) string {
+	return strings.TrimSuffix(CopyKey(job, n), "json") + "spare.json"
+}
+
 // EntriesPrefix begins the keys of a job's log and of its copy.
 func EntriesPrefix(job wire.Job) string { return JobPrefix(job) + "log" }
 
@@ -61,6 +66,9 @@ func StateKey(job wire.Job, run wire.Run, writer wire.Peer, attempt wire.Attempt
 func ExchangeKey(job wire.Job, run wire.Run, writer wire.Peer, n int64) string {
 	return fmt.Sprintf("%s%d/exchange-%x-%x-%d", StatePrefix(job), writer.Rank, uint64(writer.Incarnation), uint64(run), n)
 }
+
+// IsExchangeKey reports whether a key below StatePrefix is an ExchangeKey.
+func IsExchangeKey(key string) bool { return strings.HasPrefix(path.Base(key), "exchange-") }
 
 // PutSuffix follows the StateKey of an object that belongs to no rank.
 const PutSuffix = "-put"

@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,6 +34,7 @@ const readAheadPer, mostReadsAtOnce = 8, 128
 // reply is what the store said of one entry.
 type reply struct {
 	entry Entry
+	data  []byte
 	key   string
 	err   error
 }
@@ -40,12 +42,22 @@ type reply struct {
 func keysOf(job wire.Job, n uint32) Twice { return Twice{Key(job, n), CopyKey(job, n)} }
 
 func read(ctx context.Context, s store.Store, job wire.Job, n uint32) (r reply) {
-	r.key, r.err = keysOf(job, n).Read(ctx, s, func(data []byte) (err error) {
+	open := func(data []byte) (err error) {
 		if r.entry, err = openEnvelope(data); err != nil {
 			return err
 		}
+		r.data = data
 		return r.entry.checkPlace(job, n)
-	})
+	}
+	r.key, r.err = keysOf(job, n).Read(ctx, s, open)
+	if _, damaged := errors.AsType[UnusableError](r.err); damaged {
+		switch data, err := s.Get(ctx, spareKey(job, n)); {
+		case err == nil && open(data) == nil:
+			r.key, r.err = spareKey(job, n), nil
+		case err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrHeldBack):
+			r.err = err
+		}
+	}
 	return r
 }
 
@@ -99,23 +111,41 @@ func (h *History) CatchUp(ctx context.Context, s store.Store) error {
 	}
 }
 
-// Mend writes the copies that CatchUp has found missing, as one is whose coordinator died before it.
-func (h *History) Mend(ctx context.Context, s store.Store) error {
-	copying, ctx := errgroup.WithContext(ctx)
-	copying.SetLimit(mostReadsAtOnce)
-	for _, n := range h.uncopied {
-		copying.Go(func() error {
-			data, err := s.Get(ctx, Key(h.Job, n))
-			if err == nil {
-				err = s.Create(ctx, CopyKey(h.Job, n), data)
-			}
-			if errors.Is(err, store.ErrExists) { // It is damaged, and no entry is ever written over.
-				return nil
-			}
-			return err
-		})
+// Mend gives two sound objects again to the entries whose copy CatchUp has found missing or damaged, as one is whose
+// coordinator died before it. With all, it reads every entry again to find the others, for which a takeover has no time.
+func (h *History) Mend(ctx context.Context, s store.Store, all bool) error {
+	mending, ctx := errgroup.WithContext(ctx)
+	mending.SetLimit(mostReadsAtOnce)
+	for _, e := range h.Entries {
+		if _, uncopied := slices.BinarySearch(h.uncopied, e.Number); all || uncopied {
+			mending.Go(func() error { return mend(ctx, s, h.Job, e.Number) })
+		}
 	}
-	return copying.Wait()
+	return mending.Wait()
+}
+
+// mend never writes over an object, since it may come late. A damaged one gets a spare beside it.
+func mend(ctx context.Context, s store.Store, job wire.Job, n uint32) error {
+	sound := read(ctx, s, job, n)
+	if sound.err != nil {
+		return sound.err
+	}
+	for _, key := range []string{Key(job, n), CopyKey(job, n)} {
+		if key == sound.key {
+			continue
+		}
+		data, err := s.Get(ctx, key)
+		switch {
+		case errors.Is(err, store.ErrNotFound):
+			err = s.Create(ctx, key, sound.data)
+		case errors.Is(err, store.ErrHeldBack), err == nil && !bytes.Equal(data, sound.data):
+			err = s.Create(ctx, spareKey(job, n), sound.data)
+		}
+		if err != nil && !errors.Is(err, store.ErrExists) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Read returns a job's entry number n, whatever comes before it.

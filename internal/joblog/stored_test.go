@@ -48,12 +48,34 @@ func TestALogWithoutCopiesOpensAndIsGivenThem(t *testing.T) {
 			s, h := newDistantStore(t, 0), History{Job: 1}
 			body := fmt.Appendf(nil, `{"version":%d,"number":1,"job":"1","takeover":{"ranks":1},"next":{}}`, format)
 			s.entries[Key(1, 1)], _ = json.Marshal(envelope{store.Hash(body), body})
-			if err := errors.Join(h.CatchUp(t.Context(), s), h.Mend(t.Context(), s)); err != nil || h.Leader == nil {
+			if err := errors.Join(h.CatchUp(t.Context(), s), h.Mend(t.Context(), s, false)); err != nil || h.Leader == nil {
 				t.Fatalf("format %d does not open: %v", format, err)
 			}
 			delete(s.entries, Key(1, 1))
 			if e, err := Read(t.Context(), s, 1, 1); err != nil || e.Format != format {
 				t.Errorf("the copy of format %d has format %d: %v", format, e.Format, err)
+			}
+		}
+	})
+}
+
+func TestAMendedEntryOutlastsASecondFault(t *testing.T) {
+	harms := map[string]func(s *distantStore, key string){
+		"lost":    func(s *distantStore, key string) { delete(s.entries, key) },
+		"damaged": func(s *distantStore, key string) { s.entries[key] = []byte("{") },
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for key, twin := range map[string]string{Key(1, 2): CopyKey(1, 2), CopyKey(1, 2): Key(1, 2)} {
+			for first, harm := range harms {
+				for second, again := range harms {
+					s, h, later := newDistantStore(t, 3), History{Job: 1}, History{Job: 1}
+					harm(s, key)
+					err := errors.Join(h.CatchUp(t.Context(), s), h.Mend(t.Context(), s, key == Key(1, 2)))
+					again(s, twin)
+					if err = errors.Join(err, later.CatchUp(t.Context(), s)); err != nil || len(later.Entries) != 3 {
+						t.Errorf("%s is %s, and then its twin is %s. The log has %d entries: %v", key, first, second, len(later.Entries), err)
+					}
+				}
 			}
 		}
 	})

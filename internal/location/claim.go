@@ -68,6 +68,10 @@ type Claim struct {
 	Overwrite bool `json:"overwrite,omitempty"`
 	// Given is when its command was given, in nanoseconds since 1970 by that machine's clock, or 0.
 	Given int64 `json:"given,omitempty"`
+	// Clock names that machine's clock, or is empty.
+	Clock string `json:"clock,omitempty"`
+	// Founder is the job that found the location empty, if each claim since has known the one before. Otherwise it is the first that did not.
+	Founder wire.Job `json:"founder,omitempty"`
 	// Again says that the job had an earlier claim, and that all jobs since were refused.
 	Again bool `json:"again,omitempty"`
 }
@@ -207,15 +211,33 @@ func (o *Owner) checkNotVoid(ctx context.Context) error {
 	if !errors.Is(void, ErrLost) {
 		return void
 	}
-	// A rule that expires old files takes all the earlier claims, and leaves the job's log. An emptying
-	// takes the log too, and whoever then finds the location empty writes a lower claim, which voids this one.
-	if earlier, err := o.claimsBelow(ctx); len(earlier) > 0 || err != nil {
+	// A rule that expires old files takes the earlier claims, in any order, and leaves the job's log. An emptying takes
+	// the log too, and whoever then finds the location empty writes a lower claim with another Founder, which voids this one.
+	if only, err := o.hasOnlyForebears(ctx); !only || err != nil {
 		return cmp.Or(err, void)
 	}
 	if err := joblog.Find(ctx, o.Store, o.Job, 1); !errors.Is(err, store.ErrNotFound) {
 		return err
 	}
 	return void
+}
+
+// hasOnlyForebears reports whether o descends from all of the lower claims that are left, and so whether the one that it follows is merely gone.
+func (o *Owner) hasOnlyForebears(ctx context.Context) (bool, error) {
+	claims, err := o.claimsBelow(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, n := range claimNumbers(claims) {
+		switch lower, err := readClaim(ctx, o.Store, n); {
+		case errors.Is(err, store.ErrNotFound):
+		case errors.Is(err, errDamaged):
+			return false, nil
+		case err != nil || o.Founder == 0 || lower.Founder != o.Founder || n == o.Number-1:
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // checkClaim returns ErrLost unless claim n is there, and is job's.

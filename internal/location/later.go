@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // Claims order jobs only from the moment that they are written, and a command can be paused for any time
 // before that. So --overwrite goes by the time at which it was given: it does not replace the work of a
 // later command, or an output that was restored since. The store dates the job's in-use mark, and the command's
-// own clock says how long before that it began. Two machines' clocks are compared only where the store's is too coarse.
+// own clock says how long before that it began. Where the store's clock is too coarse, the claims' own times decide, if they are of one clock.
 
 type givenKey struct{}
 
@@ -42,6 +43,13 @@ func Given(ctx context.Context, began time.Time) time.Time {
 func GivenDirectory(ctx context.Context, out string) string {
 	g, _ := ctx.Value(givenKey{}).(given)
 	return cmp.Or(g.directory, store.DirectoryID(out))
+}
+
+// thisClock is equal for processes that read the same clock. A system without that file has no containers either.
+func thisClock() string {
+	host, _ := os.Hostname()
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return store.Hash([]byte(host), boot)
 }
 
 // A period runs from a command's start to its mark. What it listed before the mark, and is dated after that, was dated by another clock.
@@ -85,7 +93,12 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 	}
 	later, err := f.replaces.hasWorkOf(ctx, heldUp, f.moved)
 	if !later && err == nil {
-		later, err = f.followsALaterCommand(ctx, earliest.Add(-time.Since(f.given)))
+		var rival *Owner
+		if rival, err = f.laterCommand(ctx, earliest.Add(-time.Since(f.given))); rival != nil && rival.Clock != f.Clock {
+			return refusal("another machine began a job in %s within a moment of this command's start, and the store's clock cannot tell which was later: "+
+				"to replace that job's output, run the command again", f.Store.URL(""))
+		}
+		later = rival != nil
 	}
 	if later || f.wasMovedIn(period{marked.Add(-age), marked}, same) {
 		return refusal("another job was run or restored in %s after this command began, %s ago: to replace that too, run the command again",
@@ -94,25 +107,27 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 	return err
 }
 
-// followsALaterCommand reports whether a job has saved a round whose claim says that its command was given after this one.
-// It believes only the claims that the store has dated since a time at which this command may have been given.
-func (f *Found) followsALaterCommand(ctx context.Context, since time.Time) (bool, error) {
+// laterCommand returns the claim of a job that has saved a round, and whose command may have been given after this one.
+// That is among those that the store has dated since a time at which this command may have been given. Only one of the same clock can show otherwise.
+func (f *Found) laterCommand(ctx context.Context, since time.Time) (*Owner, error) {
 	for n := lastClaim(f.replaces.objects); n > 0; n-- {
 		if _, to, err := store.WrittenBetween(ctx, f.Store, claimKey(n)); err != nil || to.Before(since) {
-			return false, unlessNotFound(err)
+			return nil, unlessNotFound(err)
 		}
 		other, err := readClaim(ctx, f.Store, n)
-		if errors.Is(err, errDamaged) || err == nil && !(period{f.given, time.Now()}).has(time.Unix(0, other.Given)) {
+		if errors.Is(err, errDamaged) || err == nil && other.Clock == f.Clock && !(period{f.given, time.Now()}).has(time.Unix(0, other.Given)) {
 			continue
 		}
 		if err != nil {
-			return false, unlessNotFound(err)
+			return nil, unlessNotFound(err)
 		}
-		if saved, err := hasSaved(ctx, f.Store, other.Job); saved || err != nil {
-			return saved, err
+		if saved, err := hasSaved(ctx, f.Store, other.Job); err != nil {
+			return nil, err
+		} else if saved {
+			return other, nil
 		}
 	}
-	return false, nil
+	return nil, nil
 }
 
 func hasSaved(ctx context.Context, s store.Store, job wire.Job) (bool, error) {

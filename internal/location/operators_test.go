@@ -175,6 +175,45 @@ func TestAJobOutlastsTheExpiryOfTheClaimsBeforeIt(t *testing.T) {
 	}
 }
 
+func TestAJobOutlastsAnExpiryThatLeavesAnOlderClaim(t *testing.T) {
+	s := openDirectory(t, t.TempDir())
+	finishIn(t, s, "first", false)
+	finishIn(t, s, "second", true)
+	job, _ := runIn(t, beforeSuccess{s, func() error { return context.Canceled }}, submission("third", true))
+	noError(t, s.Delete(t.Context(), "_lockstep/claims/00000002"))
+	finishIn(t, s, "third", true)
+	requireOutputOf(t, s, job)
+}
+
+// inWholeSeconds dates its objects as S3 does, all in the same second.
+type inWholeSeconds struct {
+	store.Store
+	second time.Time
+}
+
+func (s inWholeSeconds) WrittenBetween(context.Context, string) (from, to time.Time, _ error) {
+	return s.second, s.second.Add(time.Second), nil
+}
+
+func TestAnOverwriteIsRefusedIfOnlyAnotherMachinesClockCallsItTheLater(t *testing.T) {
+	for _, isElsewhere := range []bool{false, true} {
+		s, other, own := inWholeSeconds{newBucket(), time.Now()}, submission("other", false), submission("own", true)
+		other.Given = time.Now().Add(-time.Minute)
+		found, err := location.Submit(t.Context(), s, other)
+		if noError(t, err); isElsewhere {
+			found.Clock = "a slow one"
+		}
+		noError(t, found.Begin(t.Context(), noPlan))
+		finishIn(t, s, "other", false)
+		own.Given = time.Now()
+		found, err = location.Submit(t.Context(), s, own)
+		noError(t, err)
+		if err := found.Begin(t.Context(), noPlan); (err != nil) != isElsewhere || isElsewhere && !strings.Contains(err.Error(), "run the command again") {
+			t.Errorf("with another clock: %t, it ends with %v", isElsewhere, err)
+		}
+	}
+}
+
 func TestNoDamageChangesWhatAReportSays(t *testing.T) {
 	o := &location.Owner{Store: newBucket(), Claim: location.Claim{Job: 1}}
 	right := &report.Report{Status: report.Succeeded, Epoch: 1, RowsOut: 1000}

@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
+	"lockstep/internal/proto/wire"
 )
 
 func TestTheSealOfACoordinatorThatMayNotAbortAndDiesIsRemoved(t *testing.T) {
@@ -53,5 +54,19 @@ func TestAResumeFreesTheReserveBeforeItsEntry(t *testing.T) {
 	_, err = found.ListUnsaved(ctx)
 	if after, _ := s.List(ctx, ""); err != nil || len(before) != 1 || len(after) > 0 {
 		t.Errorf("%v has become %v: %v", before, after, err)
+	}
+}
+
+func TestAResumeFreesWhatEarlierWorkersHaveExchanged(t *testing.T) {
+	ctx, s := t.Context(), openDirectory(t, t.TempDir())
+	found, err := location.Submit(ctx, s, submission("job", false))
+	noError(t, err)
+	found.Log.Attempt.Round = 2
+	saved := joblog.StateKey(found.Job, 1, wire.Peer{}, wire.Attempt{Round: 1}, 1)
+	noError(t, s.Put(ctx, saved), s.Put(ctx, joblog.ExchangeKey(found.Job, 1, wire.Peer{}, 1)))
+	unsaved, err := found.ListUnsaved(ctx)
+	noError(t, err, unsaved.Remove(ctx))
+	if left, _ := s.List(ctx, ""); len(left) != 1 || left[0].Key != saved {
+		t.Errorf("%v is left", left)
 	}
 }

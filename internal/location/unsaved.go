@@ -70,8 +70,10 @@ func (f *Found) ListUnsaved(ctx context.Context) (Unsaved, error) {
 	return Unsaved{
 		store:   f.Store,
 		uploads: slices.DeleteFunc(uploads, func(u store.Staged) bool { return joblog.JobOf(u.Key) != f.Job || saved.names(u.Key) }),
-		// No entry lists all that a saved round has put, so these go by their round.
-		state: slices.DeleteFunc(keysOf(state), func(key string) bool { return joblog.WrittenIn(f.Job, key).Round < f.Log.Attempt.Round }),
+		// No entry lists all that a saved round has put, so these go by their round. What workers have exchanged is of no use to later ones.
+		state: slices.DeleteFunc(keysOf(state), func(key string) bool {
+			return !joblog.IsExchangeKey(key) && joblog.WrittenIn(f.Job, key).Round < f.Log.Attempt.Round
+		}),
 	}, nil
 }
 

@@ -180,3 +180,13 @@ func TestAFinishedFileKeepsNoUploadAndCountsOnlyIfItIsCommitted(t *testing.T) {
 		}
 	}
 }
+
+// The coordinator cannot take it for that of a replayed call, which costs at most the round and may be ignored.
+func TestALateResultIsAGoroutinesIfNoHandlerHasRunSinceTheStep(t *testing.T) {
+	r := roundOf(t, tempStore(t), control.Start{})
+	r.ServeConfined(func(context.Context, wire.Rank, []byte) ([]byte, error) { return nil, nil })
+	r.returned, r.succeeded = true, true
+	if _, err := r.Output(t.Context(), "", 0, ".txt"); err == nil || control.FailureOf(err, control.Fail).Recovery != control.Dropped {
+		t.Errorf("it is reported as %+v", err)
+	}
+}

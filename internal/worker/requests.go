@@ -18,6 +18,8 @@ type requests struct {
 	*exchange.Calls
 	received atomic.Int64          // bytes of requests and replies
 	failed   atomic.Pointer[error] // the first error of a handler
+	// begun and ended count the requests that have been given to the handler, and those that it is through with.
+	begun, ended atomic.Int64
 	// handler is dropped when the round ends. It reaches all that the step held, and the
 	// Round outlives that by far: its checkpoint is kept until the next one is made.
 	handler atomic.Pointer[exchange.Handler]
@@ -42,6 +44,8 @@ func (r *Round) ServeConfined(h exchange.Handler) {
 		if err := r.awaitMesh(ctx); err != nil {
 			return nil, err
 		}
+		r.requests.begun.Add(1)
+		defer r.requests.ended.Add(1)
 		watchdog.Guard(func() (err error) {
 			if reply, err = (*r.requests.handler.Load())(ctx, from, request); err != nil {
 				return err

@@ -8,7 +8,7 @@ A rule that removes old files took the first job's claim, and the job that had o
 
 **Fix.** A claim also counts if no lower one is left and its job's log is there. An emptying takes the log too, and a job that finds the location empty writes a lower claim, which voids the late one as before.
 
-**What is left.** While a purge has taken the claim before and left a still older one, the job is not found. That looks just like a new job after an emptying.
+**What that left.** While a purge had taken the claim before and left a still older one, the job was not found: see [the second fix](expiry-that-leaves-an-older-claim-voids-the-job.md).
 
 **Cost.** Two more requests for each check of such a claim.
 

@@ -16,4 +16,4 @@ A job ended with status 0 although one of its files had gone between its last li
 
 **Test.** `TestAFileThatGoesJustBeforeSuccessAppearsFailsTheJobAndIsMadeAgain` and `TestSuccessIsPublishedOnlyOverItsOwnList` in `internal/location`.
 
-**Test of what is left.** [success-stands-over-a-lost-file.py](../../test/known/testdata/limits/success-stands-over-a-lost-file.py) shows that limit.
+**Test of what is left.** [success-stands-over-a-lost-file.py](../../test/known/testdata/success-stands-over-a-lost-file.py) is expected to fail.

@@ -23,7 +23,7 @@ The new `_SUCCESS` was lost in four tries of four. With the wait before the publ
 
 No file is lost, and the later job's command, run again, puts `_SUCCESS` back.
 
-**Test.** `TestALateRemovalThatTheStoreAcceptsCanTakeALaterSuccess` in `internal/location` shows the gap. `TestARemovalThatIsRepeatedLooksAtTheVersionAgain`, `TestARemovalThatArrivesLateAtMinIOSparesTheNextVersion`
+**Test.** `TestGapALateRemovalThatTheStoreAcceptsCanTakeALaterSuccess` in `internal/location` shows the gap. `TestARemovalThatIsRepeatedLooksAtTheVersionAgain`, `TestARemovalThatArrivesLateAtMinIOSparesTheNextVersion`
 and `TestAnObjectIsRemovedFromMinIOThoughEveryRemovalIsSlow` in `store` hold what was closed.
 
 **Cost.** One more request for each repeated try. On MinIO, `--overwrite` takes 2 s longer (0.6 s became 2.5 s for a small join), and there is no `_SUCCESS` for that time. A job that was taken over or resumed there waits up to 2 s at its end too. Any other lasts at least 2 s from its claim (1.0 s became about 2.5 s), and a longer one does not wait.

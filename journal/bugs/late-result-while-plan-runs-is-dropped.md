@@ -16,6 +16,6 @@ If a goroutine that had outlived its step wrote a file while `Plan` ran, its wor
 
 A first version failed the job in both cases, which would have ended a sound job whose replacement replayed a call while `Plan` ran. A panic in the late call was tried too: the workers were replaced, and the job succeeded without the file.
 
-**What is left.** A result that comes after the commit, or while the save of a round that had a replacement is being written.
+**What is left** is in [the next entry](goroutines-result-is-lost-in-a-round-with-a-replacement.md).
 
 **Tests.** `TestAGoroutinesFileWhileTheCommitIsPlannedFailsTheJob` in `test/api`, and `TestALateResultThatAReplayMayExplainCostsOnlyTheRound` in `internal/coordinator`.

@@ -16,6 +16,6 @@ If the store lost or damaged one object of a job's log, a saved round was run ag
 
 **Cost.** One more write in sequence for each entry, a log of twice the size, and two reads to find its end. The coordinator of `TestAJobKeepsToItsRequestsAndBytes` makes 111 requests where it made 99. The format stays version 6, since an earlier release only ignores the copies.
 
-**Limits.** With both objects of an entry bad, all is as it was before. A bad object whose twin is sound is not written anew, unless it is a missing copy. A claim is still one object.
+**Limits.** With both objects of an entry bad, all is as it was before. A bad object whose twin is sound is [now replaced](bad-log-entry-is-never-written-anew.md). A claim is still one object.
 
 **Tests.** `TestOneBadObjectOfTheLogCostsNoRound`, `TestTheLossOfAnEntryNeitherFreesItsNumberNorLiftsItsBar` and `TestALogWithoutCopiesOpensAndIsGivenThem`. The tests of a damaged log now harm both objects.

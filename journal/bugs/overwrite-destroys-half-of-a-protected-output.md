@@ -20,7 +20,7 @@
 | Undo the swap once a real removal is denied | Reasoned only. Other files have gone by then, and the same policy may protect the new ones |
 
 **What is left.** A policy or a lock on single files shows only when that file is removed. The same command finishes the swap once it may.
-`TestABucketThatProtectsASingleFileLeavesAnOverwriteHalfDone` shows it.
+`TestGapABucketThatProtectsASingleFileLeavesAnOverwriteHalfDone` shows it.
 
 **Cost.** Three operations for each folder, and three looks for each file.
 

@@ -4,11 +4,11 @@
 
 **Cause.** S3 returns no byte of an upload until it is completed, and that makes it visible under its final name. The earlier `_SUCCESS` must go first, or it would stand over a mixture.
 
-**A stated limit.** Nothing is lost. The earlier files stay until all of the new ones have been read back, a copy of their `_SUCCESS` is kept under `_lockstep`, and the same command finishes the job.
+**A known issue.** Nothing is lost. The earlier files stay until all of the new ones have been read back, a copy of their `_SUCCESS` is kept under `_lockstep`, and the same command finishes the job.
 
 No order of requests avoids it. The bytes that readers will get can be read only once they are visible, and they may be visible only once the earlier `_SUCCESS` has gone. Checking any other copy of them says nothing about this one.
 
-**Test.** `TestOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack` in `internal/location` shows the gap. `TestEarlierFilesStayUntilTheNewOnesHaveBeenPublished` in `internal/location` holds the rest.
+**Test.** `TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack` in `internal/location` shows the gap. `TestEarlierFilesStayUntilTheNewOnesHaveBeenPublished` in `internal/location` holds the rest.
 
 **Cost.** None.
 

@@ -17,8 +17,7 @@ A command with `--overwrite` that was held up before its claim replaced the outp
 
 **Within two seconds.** S3 tells whole seconds, and doubt favours the command, so that overwrites in quick succession are not refused. Commands that were given within 2 s could therefore go in either order. A claim now has its command's start, which we had rejected above. It decides only where the store's dates leave the order open, and only if it is not in this machine's future. So a wrong clock can cost one refusal, and never lets an overwrite through that the store would stop. `test_an_overwrite_on_s3_replaces_no_output_of_a_call_in_the_same_second` shows it, at the cost of one more small listing.
 
-**What is left.** Two machines whose clocks differ by more than the time between their commands can still go in either order within those 2 s. The store then holds the same dates for both orders, and the claims the same times for suitable clocks, so nothing that a command can read tells them apart.
-[Its script](../../test/known/testdata/limits/overwrites-on-two-clocks-go-in-either-order.py) shows that limit. A process that is stopped before it calls `Run` counts as given when it wakes.
+**What that left.** Two machines whose clocks differ could still go in either order within those 2 s. That is [now refused](earlier-overwrite-wins-on-two-clocks.md). A process that is stopped before it calls `Run` counts as given when it wakes.
 
 | Ways to narrow it, reasoned only | Why not |
 |---|---|

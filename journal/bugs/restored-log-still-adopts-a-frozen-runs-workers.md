@@ -10,7 +10,7 @@ If a backup was made during a run that later froze, that run could wake after a 
 
 **Fix.** A run ends with the next resume. That leaves a standby of the same run that leads the restored log, so each `Start` also names the coordinator whose entry opened the attempt. A worker shows that name in its `Hello`, and is adopted only if the log has the same. Since entries are chained, the two then agree on all before.
 
-**What is left.** With such a standby, a woken worker can reach the new ones until a coordinator dismisses it. No wrong answer has been shown from that, and none was looked for on real processes.
+**What is left.** With such a standby, a woken worker can reach the new ones until a coordinator dismisses it. [Its calls are now dropped](woken-worker-of-a-restored-log-is-served.md).
 
 **Cost.** One more field in `Start` and `Hello`.
 

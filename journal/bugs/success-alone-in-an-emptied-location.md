@@ -4,11 +4,11 @@
 
 **Cause.** Unfinished uploads outlive the emptying, and completing one depends on no other key.
 
-**A stated limit.** It is narrower. Only the coordinator that had published it took it back; now its successor and a standby do too, and all of them abort a `_SUCCESS` that is still on its way. It stands until one of them does, and for good if all have died. The next job refuses the location, or with `--overwrite` removes it.
+**A known issue.** It is narrower. Only the coordinator that had published it took it back; now its successor and a standby do too, and all of them abort a `_SUCCESS` that is still on its way. It stands until one of them does, and for good if all have died. The next job refuses the location, or with `--overwrite` removes it.
 
 No request can close the rest. To fail after an emptying, it must depend on an object that the emptying deletes. S3's conditions are all on the key that is written, and `_SUCCESS` is absent both before and after. A copy depends on its source too, but a server that has opened the source goes on without it.
 
-**Test.** `TestSuccessOfADeadJobCanStandAloneInAnEmptiedBucket` in `internal/location` shows the gap. `TestAbandoningAnEmptiedLocationStopsASuccessThatIsOnItsWay` there, and `TestWhoeverFollowsACoordinatorTakesBackASuccessThatStandsAlone` in `internal/coordinator`, hold what was closed.
+**Test.** `TestGapSuccessOfADeadJobCanStandAloneInAnEmptiedBucket` in `internal/location` shows the gap. `TestAbandoningAnEmptiedLocationStopsASuccessThatIsOnItsWay` there, and `TestWhoeverFollowsACoordinatorTakesBackASuccessThatStandsAlone` in `internal/coordinator`, hold what was closed.
 
 **Cost.** A few requests for a job that has lost its location.
 

@@ -94,6 +94,25 @@ func TestAGoroutinesSaveInALaterRoundFailsTheJob(t *testing.T) {
 	}
 }
 
+// The job should fail, as it does before its commit. This known issue is expected to show.
+func TestGapAGoroutinesFileAfterTheCommitDoesNotFailTheJob(t *testing.T) {
+	refused := make(chan error, 1)
+	_, err := locksteptest.Run(t, calling(1, func(ctx context.Context, r *lockstep.Round) error {
+		go func() {
+			<-ctx.Done()
+			_, err := r.Output(context.WithoutCancel(ctx), ".txt")
+			refused <- err
+		}()
+		return nil
+	}), locksteptest.Options{Ranks: 1}).Wait()
+	if <-refused == nil {
+		t.Error("the goroutine was given a file")
+	}
+	if err != nil {
+		t.Errorf("this gap has closed, so take it off the known issues: %v", err)
+	}
+}
+
 func TestAReplacementsCallToAHandlerThatSavesCostsOnlyTheRound(t *testing.T) {
 	var platform lockstep.InProcess
 	var killed atomic.Bool

@@ -20,7 +20,7 @@ type CallFrame struct {
 	// Offset is how much the sender has sent this receiver in the attempt's requests and replies,
 	// with this frame.
 	Offset uint64
-	// Sum is a hash of a request or a reply.
+	// Sum is a hash of a request or a reply, and of the name of the coordinator that has opened the attempt.
 	Sum     uint32
 	Payload []byte
 }

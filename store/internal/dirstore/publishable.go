@@ -53,8 +53,10 @@ func CheckPublishable(ctx context.Context, s contract.Store, uploads []contract.
 		if errors.Is(err, fs.ErrPermission) {
 			return fmt.Errorf("a file in %s cannot be published: %w: make that folder and its files yours, "+
 				"and run workers as the same user as the command", d.URL(backend.StagedDir), err)
+		} else if err != nil {
+			return err
 		}
-		return err
+		return d.makeCopies(ctx, uploads)
 	})
 }
 

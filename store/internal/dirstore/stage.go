@@ -90,7 +90,11 @@ func (d Directory) Publish(ctx context.Context, s contract.Staged) error {
 	}
 	err := d.client.RetryFile(ctx, &d.client.Writes, func() error {
 		err := d.withWholeFile(ctx, s, func(key string, whole contract.Staged) error {
-			if err := d.checkFile(ctx, key, whole, contract.ErrDamaged); err != nil {
+			checking := ctx
+			if s.Open { // If an earlier copy was lost, only the hash shows the upload's holes.
+				checking = backend.WithRecheck(ctx, backend.RecheckAlways)
+			}
+			if err := d.checkFile(checking, key, whole, contract.ErrDamaged); err != nil {
 				return err
 			}
 			if err := os.MkdirAll(filepath.Dir(name), 0o777); err != nil {
@@ -132,7 +136,13 @@ func waitsAt(s contract.Staged) string {
 
 func (d Directory) CheckStaged(ctx context.Context, s contract.Staged) error {
 	err := d.client.RetryFile(ctx, &d.client.Reads, func() error {
-		err := d.checkFile(ctx, waitsAt(s), s, contract.ErrDamaged)
+		check := func(key string, s contract.Staged) error { return d.checkFile(ctx, key, s, contract.ErrDamaged) }
+		var err error
+		if d.hasCopy(s) {
+			err = d.withWholeFile(ctx, s, check)
+		} else if err = check(waitsAt(s), s); errors.Is(err, contract.ErrDamaged) && s.Open { // A publisher may have made holes in it meanwhile.
+			err = d.withWholeFile(ctx, s, check)
+		}
 		if missing(err) {
 			err = d.checkFile(ctx, s.Key, s, contract.ErrExists)
 		}

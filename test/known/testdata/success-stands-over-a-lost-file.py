@@ -1,5 +1,5 @@
 """A published file is lost just before _SUCCESS appears, and from then on the store denies every request.
-_SUCCESS stays, since the coordinator can neither see the gap nor withdraw the mark. `status` names the file, and --overwrite runs the job again.
+No _SUCCESS should stand over the gap. It stays, since the coordinator can neither see the gap nor withdraw the mark. `status` names the file, and --overwrite runs the job again.
 """
 import threading
 
@@ -27,9 +27,12 @@ proxy = Proxy(lose_a_file)
 done = lockstep("join", *flags, "--out", "s3://test/out")
 if not lost:
     cannot(f"the job did not publish: {done.said}")
-assert (out / "_SUCCESS").exists()
+if not (out / "_SUCCESS").exists():
+    held()
+assert done.returncode != 0, done.said
 proxy.hook = lambda request: None
 status = lockstep("status", "--out", "s3://test/out")
 assert "failed" in status.said and lost[0] in status.said, status.said
 must(lockstep("join", *flags, "--out", "s3://test/out", "--overwrite"))
 assert holds(out, query)
+bug(f"_SUCCESS stood, though {lost[0]} was lost")

@@ -1,0 +1,15 @@
+# The earlier of two overwrites won on two clocks
+
+An `--overwrite` that was held up replaced the committed output of a later one from a machine with a slow clock, and both had status 0.
+
+**Found by** an independent test of what the manual called a limit.
+
+**Cause.** S3 dates objects in whole seconds. Where that left the order open, the times in the claims decided, though they were of two clocks.
+
+**Fix.** A claim names its clock, by the machine's name and boot. If the store's dates leave the order open, and the other claim is of another clock and has saved a round, the command is refused and told to run again. Commands of one machine go by its clock, as before.
+
+**Why this had been rejected.** To refuse in doubt would have refused any overwrite that follows a short job at once, as in a loop. That holds only if every claim is doubted.
+
+**Cost.** One field. A command is refused needlessly if another machine, or another container, has claimed the location and finished within the two seconds before it.
+
+**Test.** `TestAnOverwriteIsRefusedIfOnlyAnotherMachinesClockCallsItTheLater` in `internal/location`. It replaces a script that allowed either order.
