@@ -118,7 +118,9 @@ func TestAJobThatMakesNoSenseIsRefused(t *testing.T) {
 func TestMoreWorkersThanTheQuotaAllowsAreRefused(t *testing.T) {
 	aws := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(r.URL.Path, "/concurrency") {
-			if r.Method != http.MethodGet || !strings.HasPrefix(r.URL.Path+"/"+r.FormValue("prefix"), "/bucket/out") { // it may look whether it is finished
+			// It may look whether it is finished, and at the same time whether it lies in another job's output.
+			key := r.URL.Path + "/" + r.FormValue("prefix")
+			if r.Method != http.MethodGet || !strings.HasPrefix(key, "/bucket/out") && key != "/bucket/_SUCCESS" && key != "/bucket/_lockstep/claims/" {
 				t.Errorf("a job that should be refused called %s", r.URL)
 			}
 			w.WriteHeader(http.StatusForbidden)
