@@ -286,6 +286,8 @@ func valueOf(e *expr.Expr) string {
 		return ofElements(e, args[0])
 	case "list_distinct": // DuckDB's has no order.
 		return "list_sort(list_distinct(" + args[0] + "))"
+	case expr.OpWithoutRepeats:
+		return fmt.Sprintf("list_filter(%s, lambda kept, place: list_position(%[1]s, kept) = place)", args[0])
 	case "key":
 		return args[0]
 	case expr.OpIsNull:

@@ -280,7 +280,6 @@ func unsupported(name string, args ...*Expr) error {
 }
 
 // isUntyped reports whether e has the type of a bare NULL. A function that has yet to choose its type then gives e itself.
-// A column on which the files disagree has that type too, and is refused only if it stays in the plan.
 func isUntyped(e *Expr) bool { return e.Type.Kind == Null }
 
 // cheapest returns the form that takes args at the least cost, or nil.

@@ -257,3 +257,31 @@ func sortingList(name Op, about string, direction int, distinct bool, aliases ..
 		bind:  ofOneList(func(element Type) (Type, bool) { return ListOf(element), element.Ordered() }), kernel: kernel, fails: neverFails,
 	}
 }
+
+// OpWithoutRepeats is made by WithoutRepeats.
+const OpWithoutRepeats Op = "without repeats"
+
+// WithoutRepeats returns the first of each set of equal elements of a list, in the list's order.
+func WithoutRepeats(list *Expr) *Expr {
+	return &Expr{Op: OpWithoutRepeats, Type: list.Type, Args: []*Expr{list}}
+}
+
+func withoutRepeats(*Expr) operation {
+	var places []int32
+	var kept vector
+	return func(out *vector, args []*vector) {
+		elements := args[0].children[0]
+		compare := func(a, b int32) int { return compareValues(elements, int(a), elements, int(b)) }
+		places = places[:0]
+		for i := range out.n {
+			out.starts[i], places = len(places), appendPlaces(places, args[0], i)
+			own := places[out.starts[i]:]
+			slices.SortStableFunc(own, compare)
+			own = slices.CompactFunc(own, func(a, b int32) bool { return compare(a, b) == 0 })
+			slices.Sort(own)
+			out.ends[i] = out.starts[i] + len(own)
+			places = places[:out.ends[i]]
+		}
+		out.children[0] = kept.pick(elements, places)
+	}
+}

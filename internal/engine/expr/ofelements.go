@@ -43,8 +43,8 @@ func (e *Expr) AggregateOfElements() *Aggregate {
 	tuple := []*Expr{element}
 	if e.Index+len(order) > 1 {
 		tuple = nil
-		for i, t := range element.Type.Children {
-			tuple = append(tuple, &Expr{Op: OpMember, Type: t, Args: []*Expr{element}, Index: i})
+		for i := range element.Type.Children {
+			tuple = append(tuple, MemberAt(element, i))
 		}
 	}
 	tuple[0].roomKiB, a.Args = e.roomKiB, tuple[:e.Index]

@@ -28,6 +28,7 @@ func structural() []function {
 		},
 		{Entry: internal(OpTryCast), kernel: func(e *Expr) operation { return tryCaster(e.Args[0].Type, e.Type) }, bytes: copiesBytes, fails: neverFails},
 		{Entry: internal(OpExtract), kernel: func(e *Expr) operation { return extractor(e.Text) }, fails: neverFails},
+		{Entry: internal(OpWithoutRepeats), kernel: withoutRepeats, fails: neverFails},
 		{Entry: internal(OpMean), kernel: mean, fails: neverFails},
 		{Entry: internal(OpAtMostOne), kernel: fixed(atMostOne), fails: mayFail},
 		{Entry: internal(OpKey), kernel: fixed(keyOperation), bytes: copiesBytes, fails: mayFail},
@@ -86,11 +87,32 @@ func Member(e *Expr, name string) (*Expr, error) {
 	if e.Type.Kind != Struct || e.Type.Variant {
 		return nil, fmt.Errorf("a value of type %v has no members", e.Type)
 	}
-	i := slices.IndexFunc(e.Type.Names, func(other string) bool { return columnar.SameName(name, other) })
-	if i < 0 {
-		return nil, fmt.Errorf("the struct has no member %q; it has %s", name, strings.Join(e.Type.Names, ", "))
+	i, err := e.Type.MemberIndex(name)
+	if err != nil {
+		return nil, err
 	}
-	return &Expr{Op: OpMember, Type: e.Type.Children[i], Args: []*Expr{e}, Index: i}, nil
+	return MemberAt(e, i), nil
+}
+
+// MemberAt returns the ith member of a struct.
+func MemberAt(e *Expr, i int) *Expr {
+	return &Expr{Op: OpMember, Type: e.Type.Children[i], Args: []*Expr{e}, Index: i}
+}
+
+// MemberIndex returns that of the struct's member with a name. The case of its letters matters only if several members have it.
+func (t Type) MemberIndex(name string) (int, error) {
+	if i := slices.Index(t.Names, name); i >= 0 {
+		return i, nil
+	}
+	isIt := func(other string) bool { return columnar.SameName(name, other) }
+	i := slices.IndexFunc(t.Names, isIt)
+	if i < 0 {
+		return 0, fmt.Errorf("the struct has no member %q; it has %s", name, strings.Join(t.Names, ", "))
+	}
+	if j := slices.IndexFunc(t.Names[i+1:], isIt); j >= 0 {
+		return 0, fmt.Errorf("the struct has both %q and %q: write one of them exactly", t.Names[i], t.Names[i+1+j])
+	}
+	return i, nil
 }
 
 // OpAtMostOne is true, or fails if its operand is over 1.

@@ -84,8 +84,16 @@ type Type struct {
 	// Required says which Children cannot be NULL. It is kept only in a variant, whose readers insist on it.
 	Required []bool `json:",omitempty"`
 
-	meaning *annotation.Column
+	meaning    *annotation.Column
+	unreadable error
 }
+
+// UnreadableType returns the type of a column that cannot be read, as when files disagree on it. No operation takes it.
+// A plan stores it as NULL, and has it only where nothing reads it.
+func UnreadableType(why error) Type { return Type{unreadable: why} }
+
+// Unreadable returns why values of the type cannot be read, or nil.
+func (t Type) Unreadable() error { return t.unreadable }
 
 // Meaning returns what the footers add to the type and its parts, such as the unit of a duration, or nil. Package meaning
 // keeps it while a query is bound, and spells out in the tree whatever follows from it. So Equal ignores it, and no plan has it.
@@ -153,6 +161,9 @@ func (t Type) IsExact() bool {
 
 // String spells the type as DuckDB does, but quotes no names.
 func (t Type) String() string {
+	if t.unreadable != nil {
+		return "UNREADABLE"
+	}
 	if t.JSON {
 		return "JSON"
 	}

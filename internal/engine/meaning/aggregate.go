@@ -1,7 +1,7 @@
 package meaning
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -67,12 +67,29 @@ func treat(op expr.Op, args []*expr.Expr) (result func(*expr.Expr) *expr.Expr, _
 	return nil, untreated(op)
 }
 
+var (
+	errLostCollation = errors.New("these strings have a collation, which a list, a struct or a map that is computed or searched would lose: " +
+		"compare them with = or IN (a, b), or cast them to VARCHAR, or a list of them to VARCHAR[], to go by their bytes")
+	errLostOrder = errors.New("these values are ordered categories, whose order a list, a struct or a map that is computed would lose: " +
+		"cast them to VARCHAR, or a list of them to VARCHAR[]")
+)
+
 // asElements puts values in the form that the elements of a computed list have, which mean only what their type says.
 func asElements(values []*expr.Expr) error {
 	for i, v := range values {
 		values[i] = proleptic(v)
-		if c := Of(values[i]); cmp.Or(annotation.Alike(c.Undated(), annotation.Plain), c.CheckOrderedAsStored(), c.CheckConverted()) != nil || c.IsVariant() {
+		c := Of(values[i])
+		if annotation.Alike(c.Undated(), annotation.Plain) != nil || c.IsVariant() {
 			return fmt.Errorf("%v, which a list that is computed would lose: cast them to the type that stores them, such as BIGINT or VARCHAR", c)
+		}
+		if err := c.CheckConverted(); err != nil {
+			return err
+		}
+		if c.CheckEqualAsStored() != nil {
+			return errLostCollation
+		}
+		if c.CheckOrderedAsStored() != nil {
+			return errLostOrder
 		}
 	}
 	return nil

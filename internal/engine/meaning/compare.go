@@ -53,6 +53,23 @@ func collated(fold func(*expr.Expr) *expr.Expr) func([]*expr.Expr) ([]*expr.Expr
 	}
 }
 
+// FoldRows takes rows of values that will be compared with each other, and gives their strings bytes that compare as under their collations.
+func FoldRows(rows [][]*expr.Expr) error {
+	if slices.ContainsFunc(rows, func(row []*expr.Expr) bool { return len(row) != len(rows[0]) }) {
+		return nil // They cannot be compared.
+	}
+	for i := range rows[0] {
+		values, err := collated(folded)(mapped(rows, func(row []*expr.Expr) *expr.Expr { return row[i] }))
+		if err != nil {
+			return err
+		}
+		for n, value := range values {
+			rows[n][i] = value
+		}
+	}
+	return nil
+}
+
 // folded returns a string as UTF8_LCASE sees it, in which the dotted capital I becomes two characters.
 func folded(e *expr.Expr) *expr.Expr {
 	return lowered(must(expr.Call("replace", e, expr.String("İ"), expr.String("i\u0307"))))

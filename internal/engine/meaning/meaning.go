@@ -99,6 +99,9 @@ func Member(e *expr.Expr, name string) (*expr.Expr, error) {
 	return part(expr.Member(e, name))
 }
 
+// MemberAt is expr.MemberAt.
+func MemberAt(e *expr.Expr, i int) (*expr.Expr, error) { return part(expr.MemberAt(e, i), nil) }
+
 // part gives a member or an element its share of the meaning of the whole.
 func part(e *expr.Expr, err error) (*expr.Expr, error) {
 	if err != nil || e.Type.Kind == expr.Null {

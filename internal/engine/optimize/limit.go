@@ -5,20 +5,20 @@ import (
 	"lockstep/internal/engine/sql"
 )
 
-func (o *optimizer) adoptLimit(b *sql.Limit) *node {
-	n := over(sorting, o.adopt(b.Input, true))
+func (o *optimizer) adoptLimit(b *sql.Limit, in *node) *node {
+	n := over(sorting, in)
 	n.order.Limit, n.offset = new(b.Offset+b.Rows), b.Offset
-	return o.share(n, b.At, b.Columns())
+	return o.share(n, b.Origin, b.Columns())
 }
 
-// share has the copies of one place in the text share their rows, since each might pick others. A union
+// share has the copies of one origin share their rows, since each might pick others. A union
 // of one input stands between them and the rest of the query, so that all copies stay alike.
-func (o *optimizer) share(n *node, at int, columns []*expr.Expr) *node {
-	if o.adopted[at]++; o.copies[at] < 2 {
+func (o *optimizer) share(n *node, origin sql.Origin, columns []*expr.Expr) *node {
+	if o.adopted[origin]++; o.copies[origin] < 2 {
 		return n
 	}
 	n = o.unite([]*node{n}, [][]*expr.Expr{o.translateAll(columns)})
-	n.shared = at
+	n.shared = origin
 	return o.extend(n, n.made, columns)
 }
 

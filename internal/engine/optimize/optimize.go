@@ -11,6 +11,7 @@
 //	order.go               joins are put in order, by the estimates of estimate.go
 //	extremes.go            a semi join by one comparison may need only the least and the greatest value of each key
 //	early.go               an input of a join may be grouped first
+//	check.go               after each of these, every node must still get the columns that it reads
 //	lower.go, join.go      only the columns that are read become fields, and each join gets its build side
 //	common.go              parts of the result that are alike are computed once
 //
@@ -94,15 +95,15 @@ type optimizer struct {
 	makers    int
 	spare     int  // of copiedTerms
 	unwanted  bool // while push is below a node that gives no rows
-	// copies says how many the tree has of each limit, by its place in the text, and adopted how many so far.
-	copies, adopted map[int]int
-	lowered         map[int]*flow.Node // the one copy that is run
+	// copies says how many the tree has of each limit, by its origin, and adopted how many so far.
+	copies, adopted map[sql.Origin]int
+	lowered         map[sql.Origin]*flow.Node // the one copy that is run
 }
 
-func newOptimizer(schemas map[string]*columnar.Schema, copies map[int]int) *optimizer {
+func newOptimizer(schemas map[string]*columnar.Schema, copies map[sql.Origin]int) *optimizer {
 	return &optimizer{
 		schemas: schemas, names: map[string]bool{}, bound: map[int]*expr.Expr{}, originals: map[*expr.Expr]*expr.Expr{},
-		spare: copiedTerms, copies: copies, adopted: map[int]int{}, lowered: map[int]*flow.Node{},
+		spare: copiedTerms, copies: copies, adopted: map[sql.Origin]int{}, lowered: map[sql.Origin]*flow.Node{},
 	}
 }
 
@@ -122,8 +123,10 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 	o := newOptimizer(schemas, counting.adopted)
 	root := o.adopt(q.Root, true)
 	output := o.translateAll(q.Root.Columns())
+	o.check(root, "adopting")
 	root = o.push(root, nil)
 	o.proposeReductions(root)
+	o.check(root, "pushing conditions")
 
 	o.chooseSampled(root)
 	result := &Result{}
@@ -135,6 +138,7 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 	}
 	o.weighCarried(output)
 	root = o.order(o.withdrawReductions(root))
+	o.check(root, "ordering joins")
 
 	rows := o.lower(root, columnsOf(output...), false)
 	fields := o.fieldsFor(rows, output)

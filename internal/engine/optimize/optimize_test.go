@@ -149,7 +149,9 @@ func TestPlans(t *testing.T) {
 			"union(big[k; k>3].project, mid[j; j>3].project).group.filter.project",
 		},
 		{"a filter stops at a limit", "SELECT k FROM (SELECT k FROM big ORDER BY k LIMIT 3) WHERE k > 1", "big[k].sort/limit.filter"},
-		{"a sort under a join is dropped", "SELECT k FROM (SELECT k FROM big ORDER BY x) JOIN mid USING (k)", "(big[k] = mid[k])"},
+		{"a sort under a join is made above it", "SELECT k FROM (SELECT k FROM big ORDER BY x) JOIN mid USING (k)", "(big[k x] = mid[k]).sort.project"},
+		{"a sort that nothing needs is dropped", "SELECT count(*) FROM (SELECT k FROM big ORDER BY x) JOIN mid USING (k)", "(big[k] = mid[k]).group"},
+		{"a join is not sorted for the sake of a few top rows", "SELECT k FROM (SELECT k FROM mid ORDER BY k LIMIT 3) JOIN big USING (k)", "(big[k] = mid[k].sort/limit)"},
 		{
 			"an OR implies a filter for each table", "SELECT k FROM big b JOIN mid m USING (k) WHERE b.j = 1 AND m.j = 2 OR b.j = 2 AND m.j = 1",
 			"(big[k j; j=1 or j=2] =if mid[k j; j=2 or j=1])",

@@ -36,11 +36,11 @@ type node struct {
 	unnest     *unnested
 	window     *expr.Window
 	order      plan.Order
-	offset     int64 // of a sort. Its limit counts these rows too
-	shared     int   // of a union: the place of the limit or the windows whose copies share its rows
-	onlyFirst  bool  // of a window: see flow.Window
-	reduces    bool  // of a semi join: it is there only for speed
-	empty      *bool // once it is known
+	offset     int64      // of a sort. Its limit counts these rows too
+	shared     sql.Origin // of a union: that of the limit or the windows whose copies share its rows
+	onlyFirst  bool       // of a window: see flow.Window
+	reduces    bool       // of a semi join: it is there only for speed
+	empty      *bool      // once it is known
 }
 
 // A column is made by one node, as its value or its call. The value of a scan's column reads the table's fields.
@@ -107,6 +107,11 @@ func (o *optimizer) inline(n *node, e *expr.Expr) *expr.Expr {
 
 // adopt copies a bound tree, with new columns each time. Ordered says whether the order of its rows matters.
 func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
+	var in *node
+	if input := sql.OrderedInput(bound); input != nil {
+		_, limits := bound.(*sql.Limit)
+		in = o.adopt(input, ordered || limits)
+	}
 	switch b := bound.(type) {
 	case *sql.Scan:
 		return o.adoptScan(b)
@@ -118,11 +123,10 @@ func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
 		}
 		return o.extend(n, n.made, b.Out)
 	case *sql.Filter:
-		n := over(filtering, o.adopt(b.Input, ordered))
+		n := over(filtering, in)
 		n.conditions = o.translate(b.Condition).AsDates().Conjuncts()
 		return n
 	case *sql.Project:
-		in := o.adopt(b.Input, ordered)
 		return o.extend(in, o.translateAll(b.Values), b.Out)
 	case *sql.Join:
 		first, bound := o.adopt(b.Left, false), map[int]*expr.Expr{}
@@ -144,8 +148,7 @@ func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
 	case *sql.Distinct:
 		return o.adoptAggregate(&sql.Aggregate{Input: b.Input, Groups: b.Columns(), Out: b.Columns()})
 	case *sql.Sort:
-		in := o.adopt(b.Input, false)
-		if !ordered {
+		if in = o.adopt(b.Input, false); !ordered {
 			return in
 		}
 		n := over(sorting, in)
@@ -154,13 +157,13 @@ func (o *optimizer) adopt(bound sql.Node, ordered bool) *node {
 		}
 		return n
 	case *sql.Unnest:
-		return o.adoptUnnest(b, ordered)
+		return o.adoptUnnest(b, in)
 	case *sql.Window:
 		return o.adoptWindow(b)
 	case *sql.Shared:
-		return o.share(o.adopt(b.Input, ordered), b.At, b.Columns())
+		return o.share(o.adopt(b.Input, false), b.Origin, b.Columns())
 	case *sql.Limit:
-		return o.adoptLimit(b)
+		return o.adoptLimit(b, in)
 	case *sql.UnionAll:
 		var inputs []*node
 		var branches [][]*expr.Expr

@@ -19,8 +19,8 @@ type unnested struct {
 	byName map[string]*expr.Expr // the columns that are members
 }
 
-func (o *optimizer) adoptUnnest(b *sql.Unnest, ordered bool) *node {
-	n := o.maker(unnesting, o.adopt(b.Input, ordered))
+func (o *optimizer) adoptUnnest(b *sql.Unnest, in *node) *node {
+	n := o.maker(unnesting, in)
 	n.unnest = &unnested{lists: o.translateAll(b.Lists), outer: b.Outer, parts: map[int]*expr.Expr{}, byName: map[string]*expr.Expr{}}
 	for i, c := range b.Columns()[len(b.Input.Columns()):] {
 		o.bound[c.Index] = o.addPart(n, expr.Column(i, c.Type))

@@ -43,7 +43,7 @@ func (f Front) Forecast(ctx context.Context, s *lockstep.Saved) (lockstep.Foreca
 		j, root, err = f.begin(ctx, s)
 	}
 	if err != nil {
-		return nil, lockstep.Refuse(err)
+		return nil, refuseUnlessBug(err)
 	}
 	var columns []columnNote
 	for _, field := range fieldsOf(root.Schema).Fields {

@@ -65,7 +65,7 @@ func (f Front) Plan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, err
 			err = j.beginStep(ctx)
 		}
 		if err != nil {
-			return nil, lockstep.Refuse(err)
+			return nil, refuseUnlessBug(err)
 		}
 		return j.next(ctx)
 	}

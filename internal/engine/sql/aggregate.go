@@ -9,15 +9,14 @@ import (
 
 // aggregateOf binds a call whose arguments read the columns of g, unless that is nil. It takes the rows in some order, unless it has its own.
 // Its value is what result makes of its column.
-func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ *expr.Aggregate, result func(*expr.Expr) *expr.Expr) {
+func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ Call, result func(*expr.Expr) *expr.Expr) {
 	values, keys, filter := t.parts()
 	written := expr.Aggregate{Op: expr.Op(t.text)}
-	for _, value := range values {
-		if value.kind == rowTerm && t.text == "count" {
-			written.Args = append(written.Args, b.row(value, g))
-		} else {
-			written.Args = append(written.Args, b.typed(value, g))
-		}
+	if len(values) == 1 && values[0].kind == rowTerm && t.text == "count" {
+		written.Args = make([]*expr.Expr, 1)
+		b.packRows(written.Args, values, g)
+	} else {
+		written.Args = mapped(values, func(value *term) *expr.Expr { return b.typed(value, g) })
 	}
 	for i, key := range keys {
 		value, item := b.typed(key, g), t.call.order[i]
@@ -40,26 +39,24 @@ func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ *exp
 	}
 	a, result, err := meaning.Aggregate(written)
 	check(t.at, err)
-	if t.call.distinct {
+	c := Call{Aggregate: a, Distinct: t.call.distinct}
+	if c.Distinct {
 		checkDistinctOrder(t.at, a)
 		if value := a.Distinguished()[0]; a.Sorts() && value != a.Args[0] {
-			a.Order = append(a.Order, expr.SortKey{Value: value})
+			c = c.withTies([]SortKey{{Value: value}})
 		}
 	} else if a.Sorts() && a.Order == nil {
 		a.Order = order
 	}
-	return a, result
+	return c, result
 }
 
 // addCall returns the value of an aggregate.
 func (b *binder) addCall(g *grouping, t *term) *expr.Expr {
 	checkOfRow(t, "an aggregate")
-	a, result := b.aggregateOf(t, nil, nil)
-	if !t.call.distinct && a.Sorts() && a.Order == nil && a.StateSize() == expr.AllRowsState {
-		g.unordered = t.at
-	}
-	value := result(b.add(g, Call{Aggregate: a, Distinct: t.call.distinct}))
-	if a.Filter != nil || g.groups == nil || g.sets != nil { // It may be of no rows.
+	c, result := b.aggregateOf(t, nil, nil)
+	value := result(b.add(g, c))
+	if c.Filter != nil || g.groups == nil || g.sets != nil { // It may be of no rows.
 		value = meaning.Padded(value)
 	}
 	g.columns[t.shape] = value
@@ -73,51 +70,4 @@ func checkDistinctOrder(at int, a *expr.Aggregate) {
 			refuse(at, "with DISTINCT, an aggregate can be ordered only by its argument")
 		}
 	}
-}
-
-// aligned returns the calls, with further keys for those whose ties should be decided alike. The elements of list(a) and list(b)
-// are then of the same rows, as are arg_max(a, t) and arg_max(b, t). In DuckDB they are, since it takes the rows as they come.
-func (g *grouping) aligned(input Node) []Call {
-	if g.unordered > 0 && isSorted(input) {
-		refuse(g.unordered, "this aggregate does not follow the ORDER BY of a subquery: put one within its parentheses, as in list(x ORDER BY y)")
-	}
-	takesOrder := func(c Call) bool {
-		return c.Sorts() && !c.Distinct && (c.Order != nil || c.StateSize() == expr.AllRowsState)
-	}
-	calls, sorting := slices.Clone(g.calls), slices.DeleteFunc(slices.Clone(g.calls), func(c Call) bool { return !takesOrder(c) })
-	checkTerms(0, len(sorting)*len(sorting))
-	for i, c := range calls {
-		var ties []expr.SortKey
-		for j := 0; takesOrder(c) && j < len(sorting); j++ {
-			value := sorting[j].Distinguished()[0]
-			if c.SameRows(sorting[j].Aggregate) && !slices.ContainsFunc(ties, func(k expr.SortKey) bool { return k.Value.Equal(value) }) {
-				ties = append(ties, expr.SortKey{Value: value})
-			}
-		}
-		// A value decides its own ties anyway.
-		if n := len(ties); n > 0 && ties[n-1].Value.Equal(c.Args[0]) {
-			ties = ties[:n-1]
-		}
-		if len(ties) > 0 {
-			calls[i].Aggregate = new(*c.Aggregate)
-			calls[i].Order, calls[i].ties = slices.Concat(c.Order, ties), len(ties)
-		}
-	}
-	return calls
-}
-
-// isSorted reports whether the text gives a node's rows an order.
-func isSorted(node Node) bool {
-	switch n := node.(type) {
-	case *Filter:
-		return isSorted(n.Input)
-	case *Project:
-		return isSorted(n.Input)
-	case *Shared:
-		return isSorted(n.Input)
-	case *Limit:
-		return isSorted(n.Input)
-	}
-	_, sorts := node.(*Sort)
-	return sorts
 }

@@ -10,10 +10,11 @@ import (
 
 // A binder holds what all parts of one statement share.
 type binder struct {
-	tables map[string]Table
-	shapes map[string]int // numbers the resolved terms
-	padded map[int]bool   // the columns that the joins so far may leave NULL
-	ratios meaning.Ratios
+	tables  map[string]Table
+	shapes  map[shapeKey]int // numbers the resolved terms
+	origins map[originKey]int
+	padded  map[int]bool // the columns that the joins so far may leave NULL
+	ratios  meaning.Ratios
 
 	parameters []*expr.Expr // of the lambdas around the term that is being typed
 	peeking    bool         // see peek
@@ -23,7 +24,7 @@ type binder struct {
 }
 
 func newBinder(tables map[string]Table) *binder {
-	return &binder{tables: tables, shapes: map[string]int{}, padded: map[int]bool{}}
+	return &binder{tables: tables, shapes: map[shapeKey]int{}, origins: map[originKey]int{}, padded: map[int]bool{}}
 }
 
 // A relation is a bound query. Its names may repeat.
@@ -74,17 +75,6 @@ func (b *binder) query(q *query, env environment) relation {
 	return b.combine(q, env)
 }
 
-// sorted applies a query's ORDER BY, given its keys, and its LIMIT.
-func sorted(node Node, q *query, keys []*expr.Expr) Node {
-	if q.order != nil {
-		node = &Sort{node, sortKeys(q.order, keys)}
-	}
-	if q.limit != nil {
-		node = &Limit{Input: node, Rows: *q.limit, Offset: q.offset, At: q.limitAt}
-	}
-	return node
-}
-
 func sortKeys(items []orderItem, values []*expr.Expr) (keys []SortKey) {
 	for i, item := range items {
 		keys = append(keys, sortKey(item, values[i]))
@@ -110,8 +100,15 @@ func (q query) withoutAll(columns int) *query {
 	return &q
 }
 
+// checkReadable refuses a column that cannot be read. Such a column can only be passed on, to a query that then leaves it out.
+func checkReadable(at int, columns ...*expr.Expr) {
+	for _, c := range columns {
+		check(at, c.Type.Unreadable())
+	}
+}
+
 func checkOrdered(at int, e *expr.Expr) {
-	if !e.Type.Ordered() {
+	if checkReadable(at, e); !e.Type.Ordered() {
 		refuse(at, "values of type %v cannot be compared, as GROUP BY, DISTINCT and ORDER BY must", e.Type)
 	}
 }

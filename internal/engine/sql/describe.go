@@ -21,10 +21,14 @@ func (p *parser) described() *query {
 func description(names []string, columns []*expr.Expr) *query {
 	var rows []string
 	for i, c := range columns {
-		rows = append(rows, fmt.Sprintf("(%d, %s, %s)", i, quote(names[i], "'"), quote(typeInFull(c.Type), "'")))
+		extra := "NULL"
+		if err := c.Type.Unreadable(); err != nil {
+			extra = quote(err.Error(), "'")
+		}
+		rows = append(rows, fmt.Sprintf("(%d, %s, %s, %s::VARCHAR)", i, quote(names[i], "'"), quote(typeInFull(c.Type), "'"), extra))
 	}
-	p := &parser{lexer: lexer{text: `SELECT column_name, column_type, 'YES' AS "null", NULL::VARCHAR AS key, NULL::VARCHAR AS "default", NULL::VARCHAR AS extra ` +
-		`FROM (VALUES ` + strings.Join(rows, ", ") + `) AS c(place, column_name, column_type) ORDER BY place`}}
+	p := &parser{lexer: lexer{text: `SELECT column_name, column_type, 'YES' AS "null", NULL::VARCHAR AS key, NULL::VARCHAR AS "default", extra ` +
+		`FROM (VALUES ` + strings.Join(rows, ", ") + `) AS c(place, column_name, column_type, extra) ORDER BY place`}}
 	return p.query()
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // equate leaves a subquery no comparison with the outer query but one equality. Its rows are joined with its domain: the distinct
-// values that it borrows. Those values, as one string that is never NULL, are then its key. The domain gets its input in stage.onto.
+// values that it borrows. Those values, as one string that is never NULL, are then its key. The domain gets its input in joinWaiting.
 func (b *binder) equate(s *subquery) {
 	if s.onBoth == nil {
 		return

@@ -70,6 +70,9 @@ func (b *binder) table(s *source, env environment) relation {
 	scan, names := &Scan{Table: all[found[0]]}, []string{}
 	given := b.tables[scan.Table]
 	for i, t := range given.Types {
+		if c := t.Meaning(); c != nil && c.Conflict() != nil {
+			t = expr.UnreadableType(c.Conflict())
+		}
 		scan.Out, names = append(scan.Out, b.newColumn(t)), append(names, given.Schema.Fields[i].Name)
 	}
 	return relation{scan, distinctNames(names)}
@@ -77,13 +80,18 @@ func (b *binder) table(s *source, env environment) relation {
 
 func (b *binder) join(s *source, env environment) (Node, *scope) {
 	left, leftScope := b.source(s.left, env)
-	beside, around := env, &lateral{scope: leftScope, parent: env.lateral}
+	earlier := leftScope.earlier
+	if s.isComma {
+		earlier, leftScope.earlier = len(leftScope.columns), 0
+	}
+	beside, around := env, &lateral{around: resolver{binder: b, scope: leftScope, lateral: env.lateral}}
 	if s.right.mayBeLateral() {
 		beside.lateral = around
 	}
 	right, rightScope := b.source(s.right, beside)
-	isLateral := around.borrowed != nil || env.lateral != nil
+	isLateral := len(around.borrowed) > 0 || env.lateral != nil
 	both := leftScope.beside(rightScope)
+	both.earlier = earlier
 	b.spend(s.at, len(both.columns))
 	var conditions []*expr.Expr
 	if s.on != nil {
@@ -93,7 +101,7 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 	}
 	merged := map[*term]bool{}
 	using := s.using
-	for i := 0; s.natural && i < len(leftScope.columns); i++ {
+	for i := earlier; s.natural && i < len(leftScope.columns); i++ {
 		if name := leftScope.columns[i].name; rightScope.candidates(name) != nil {
 			using = append(using, token{at: s.at, text: name})
 		}
@@ -130,7 +138,7 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 		for _, t := range rightScope.tables {
 			both.table(s.at, t.name) // DuckDB would hide a left table of the same name too.
 		}
-		return join, &scope{tables: leftScope.tables, columns: both.columns[:n]}
+		return join, &scope{tables: leftScope.tables, columns: both.columns[:n], earlier: earlier}
 	}
 	both.columns = append(both.columns[:n], slices.DeleteFunc(both.columns[n:], func(c column) bool { return merged[c.value] })...)
 	return join, both
@@ -204,6 +212,11 @@ func (o owners) of(e *expr.Expr) []int {
 	}
 	slices.Sort(all)
 	return slices.Compact(all)
+}
+
+// known is of without the columns that are unknown, such as those that a lateral borrows.
+func (o owners) known(e *expr.Expr) []int {
+	return slices.DeleteFunc(o.of(e), func(owner int) bool { return owner < 0 })
 }
 
 // equated returns the owners of a condition's two operands, if it is an equality between two owners.

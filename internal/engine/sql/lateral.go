@@ -4,40 +4,47 @@ import (
 	"slices"
 
 	"lockstep/internal/engine/expr"
-	"lockstep/internal/engine/meaning"
 )
 
 // A lateral is what a query that reads no table sees of the row around it. It can use that anywhere, since it
 // becomes an expression of the row: see listed. Each value that it borrows has a column that stands in for it until then.
 type lateral struct {
-	scope      *scope
-	parent     *lateral
-	correlated *correlated // if the row is in the WHERE of a correlated subquery
-	borrowed   []*term
-	standIns   []*expr.Expr
+	around   resolver // of the clause in which it stands
+	borrowed []*term  // as around resolves them
+	standIns []*expr.Expr
 }
 
 // find returns the outerTerm for a name, or nil.
-func (l *lateral) find(r resolver, t *term) *term {
+func (l *lateral) find(t *term) *term {
 	if l == nil {
 		return nil
 	}
-	value := r.column(l.scope, t)
-	if value == nil && l.correlated != nil {
-		if value = r.column(l.correlated.outer, t); value != nil {
-			l.correlated.borrow(value)
-		}
+	if value := l.around.find(t); value != nil {
+		return l.borrow(t.at, value)
 	}
-	if value == nil {
-		if value = l.parent.find(r, t); value == nil {
-			return nil
-		}
-	}
+	return nil
+}
+
+// borrow returns the outerTerm for a value of the query around.
+func (l *lateral) borrow(at int, value *term) *term {
+	b := l.around.binder
 	i := slices.IndexFunc(l.borrowed, func(known *term) bool { return known.shape == value.shape })
 	if i < 0 {
-		i, l.borrowed, l.standIns = len(l.borrowed), append(l.borrowed, value), append(l.standIns, r.newColumn(meaning.TypeOf(r.typeOf(value, nil))))
+		i, l.borrowed, l.standIns = len(l.borrowed), append(l.borrowed, value), append(l.standIns, b.newColumn(b.peek(value)))
 	}
-	return r.resolved(term{kind: outerTerm, at: t.at, value: l.standIns[i]})
+	return b.resolved(term{kind: outerTerm, at: at, value: l.standIns[i]})
+}
+
+// mark returns a function that gives back all that is borrowed from now on.
+func (l *lateral) mark() (giveBack func()) {
+	if l == nil {
+		return func() {}
+	}
+	n, further := len(l.borrowed), l.around.lateral.mark()
+	return func() {
+		l.borrowed, l.standIns = l.borrowed[:n], l.standIns[:n]
+		further()
+	}
 }
 
 // readsLists reports whether a query has an unnest, and no table but those of unnest and the like.
@@ -75,7 +82,7 @@ func withoutCommas(from []*source) (parts []*source) {
 		if (*first).mayBeLateral() && parts != nil {
 			all := parts[0]
 			for _, next := range append(parts[1:], *first) {
-				all = &source{at: next.at, kind: Inner, left: all, right: next}
+				all = &source{at: next.at, kind: Inner, left: all, right: next, isComma: true}
 			}
 			*first, parts = all, nil
 		}
@@ -87,13 +94,14 @@ func withoutCommas(from []*source) (parts []*source) {
 // elements binds an unnest or the like in FROM.
 func (b *binder) elements(s *source, env environment) relation {
 	on := &stage{env: env}
-	list := b.typed(resolver{binder: b, scope: &scope{}, stage: on, unseen: env.outer, lateral: env.lateral}.resolve(s.list), nil)
+	written := resolver{binder: b, scope: &scope{}, stage: on, unseen: env.outer, lateral: env.lateral}.resolve(s.list)
+	list := b.typed(written, nil)
 	if list.Type.Kind == expr.Null {
 		list = call(s.at, "list_value")
 	}
-	u := &Unnest{Input: on.onto(b.oneRow()), Lists: []*expr.Expr{list}, Out: []*expr.Expr{b.elementOf(s.at, list)}}
+	u := &Unnest{Input: b.joinWaiting(on, b.oneRow()), Lists: []*expr.Expr{list}, Out: []*expr.Expr{b.elementOf(s.at, list)}}
 	names := []string{s.table}
-	if s.table == "unnest" && s.alias != "" {
+	if s.alias != "" && (s.table == "unnest" || written.reads(outerTerm)) {
 		names[0] = s.alias
 	}
 	if s.ordinality {
@@ -127,8 +135,8 @@ func (b *binder) joinLateral(s *source, left, right Node, l *lateral) Node {
 
 // ontoSide adds columns to some rows. Of a cross join it adds them only to the side that a value reads, so that they can be a key of that join.
 func ontoSide(rows Node, value *expr.Expr, add func(Node) Node) Node {
-	if j, ok := rows.(*Join); ok && j.Kind == Inner && j.LeftKeys == nil && j.Condition == nil {
-		if owners := slices.DeleteFunc(ownersOf(j.Left, j.Right).of(value), func(owner int) bool { return owner < 0 }); len(owners) == 1 {
+	if j, ok := rows.(*Join); ok && j.isCross() {
+		if owners := ownersOf(j.Left, j.Right).known(value); len(owners) == 1 {
 			side := []*Node{&j.Left, &j.Right}[owners[0]]
 			*side = ontoSide(*side, value, add)
 			return j

@@ -119,7 +119,7 @@ func (b *binder) listed(at int, node Node, needed []*expr.Expr) listing {
 		return b.listedElements(input(n.Input, n.Lists...), n, needed)
 	case *Distinct:
 		l := b.packed(b.plural(input(n.Input, n.Columns()...)), n.Columns())
-		l.list = stored(at, "list_distinct", l.list)
+		l.list = expr.WithoutRepeats(l.list)
 		return l
 	case *Sort:
 		keys := mapped(n.Keys, func(k SortKey) *expr.Expr { return k.Value })
@@ -136,6 +136,8 @@ func (b *binder) listed(at int, node Node, needed []*expr.Expr) listing {
 		results := listing{at: at, columns: needed}
 		for _, c := range needed {
 			call := n.Calls[slices.IndexFunc(n.Out, func(out *expr.Expr) bool { return out.Index == c.Index })]
+			call.Aggregate = new(*call.Aggregate)
+			call.Order = slices.Clip(call.Order[:len(call.Order)-call.ties]) // The list's order decides its ties.
 			results.values = append(results.values, b.listedCall(b.plural(input(n.Input, call.Inputs()...)), call))
 		}
 		return results
@@ -190,11 +192,11 @@ func (b *binder) listedCall(l listing, c Call) *expr.Expr {
 	}
 	if c.Distinct {
 		values := a.Distinguished()
-		l = b.unpacked(l.at, stored(l.at, "list_distinct", l.each(expr.OpTransform, tupleOf(values))), values)
+		l = b.unpacked(l.at, expr.WithoutRepeats(l.each(expr.OpTransform, tupleOf(values))), values)
 		a = a.Rewrite(func(e *expr.Expr) *expr.Expr { return InTermsOf(e, values, l.values) })
 	}
 	if a.Sorts() {
-		a.Order = append(a.Order[:len(a.Order)-c.ties], expr.SortKey{Value: l.position})
+		a.Order = append(a.Order, expr.SortKey{Value: l.position})
 	}
 	e, err := expr.OfElements(a, l.list, l.element, l.position)
 	if check(l.at, err); a.Counts() {
@@ -203,20 +205,20 @@ func (b *binder) listedCall(l listing, c Call) *expr.Expr {
 	return e
 }
 
-// listedValue returns the value of a subquery that reads no table, given the operand of an IN and the values that it borrows.
-func (b *binder) listedValue(t *term, args []*expr.Expr) *expr.Expr {
-	s, at := t.subquery, t.at
+// listedValue returns the value of a subquery that reads no table. It reads the columns of g, unless that is nil.
+func (b *binder) listedValue(t *term, g *grouping) *expr.Expr {
+	s, at, operand := t.subquery, t.at, b.operandOf(t, g)
 	needed := s.selects
 	if t.text == existsSubquery {
 		needed = nil
 	}
 	l := b.listed(at, s.rows, needed)
 	var value *expr.Expr
-	switch limit, _ := s.rows.(*Limit); {
+	switch {
 	case t.text == existsSubquery:
 		value = call(at, "coalesce", stored(at, expr.OpGreater, stored(at, "length", b.plural(l).list), number(0)), expr.Bool(false))
 	case t.text == inSubquery: // The greatest of 1 for false, 2 for NULL and 3 for true.
-		outcome := call(at, "coalesce", call(at, expr.OpMultiply, cast(at, s.membership(t.comparison(), args[0]), expr.Type{Kind: expr.Integer}), number(2)), number(1))
+		outcome := call(at, "coalesce", call(at, expr.OpMultiply, cast(at, s.membership(t.comparison(), operand), expr.Type{Kind: expr.Integer}), number(2)), number(1))
 		best := stored(at, "coalesce", stored(at, "list_max", b.plural(l).each(expr.OpTransform, outcome)), number(0))
 		value = stored(at, expr.OpElement, stored(at, "list_value", expr.Bool(false), expr.NullValue(), expr.Bool(true)), stored(at, expr.OpAdd, best, number(1)))
 	case t.text == arraySubquery:
@@ -228,12 +230,36 @@ func (b *binder) listedValue(t *term, args []*expr.Expr) *expr.Expr {
 		value = meaning.Padded(meaning.As(cast(at, l.valueOf(needed[0]), needed[0].Type), needed[0]))
 	default:
 		value = stored(at, expr.OpElement, l.each(expr.OpTransform, needed[0]), number(1))
-		if limit == nil || limit.Rows > 1 {
+		if !isLimitedToOne(s.rows) {
 			value = choice(at, expr.AtMostOne(stored(at, "length", l.list)), value)
 		}
 		value = meaning.Padded(meaning.As(value, needed[0]))
 	}
-	return meaning.As(substituted(value, s.standIns, args[len(args)-len(s.standIns):]), value)
+	return meaning.As(b.withBorrowed(value, s, g), value)
+}
+
+// withBorrowed puts the values that a subquery borrows in place of their stand-ins.
+func (b *binder) withBorrowed(value *expr.Expr, s *subquery, g *grouping) *expr.Expr {
+	var ungrouped []*term // These may still be parts of groups.
+	value = substituted(value, s.standIns, mapped(s.borrowed, func(t *term) *expr.Expr {
+		if g == nil || t.wholeColumn() == nil || g.covers(t) {
+			return b.typeOf(t, g)
+		}
+		ungrouped = append(ungrouped, t)
+		return b.typeOf(t, nil)
+	}))
+	if ungrouped == nil {
+		return value
+	}
+	return g.inTermsOfGroups(value, ungrouped)
+}
+
+func isLimitedToOne(node Node) bool {
+	if p, ok := node.(*Project); ok {
+		return isLimitedToOne(p.Input)
+	}
+	limit, ok := node.(*Limit)
+	return ok && limit.Rows <= 1
 }
 
 func cast(at int, e *expr.Expr, to expr.Type) *expr.Expr {

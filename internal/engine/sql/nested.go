@@ -19,13 +19,6 @@ func (r resolver) parameter(t *term) *term {
 	return nil
 }
 
-func (b *binder) members(value *term, names []string) *term {
-	for _, name := range names {
-		value = b.resolved(term{kind: memberTerm, at: value.at, text: name}, value)
-	}
-	return value
-}
-
 // withLambda is typeOf for a function whose second argument is one.
 func (b *binder) withLambda(t *term, g *grouping) *expr.Expr {
 	list := b.typeOf(t.args[0], g)
@@ -98,7 +91,8 @@ func pack(t *term, values []*expr.Expr) *expr.Expr {
 // An unnesting collects the lists of a SELECT whose elements are to stand side by side.
 type unnesting struct {
 	Unnest
-	elements map[int]*expr.Expr // by the shape of the list
+	elements map[int]*expr.Expr // by the shape of the term
+	isDeep   bool               // one of the lists is flattened
 }
 
 func (u *unnesting) onto(rows Node) Node {
@@ -115,7 +109,7 @@ func (b *binder) unnested(t *term, list *expr.Expr, g *grouping) *expr.Expr {
 	if g != nil {
 		u = &g.unnesting
 	}
-	if element := u.elements[t.args[0].shape]; element != nil {
+	if element := u.elements[t.shape]; element != nil {
 		return element
 	}
 	if list.Type.Kind == expr.Null {
@@ -129,7 +123,10 @@ func (b *binder) unnested(t *term, list *expr.Expr, g *grouping) *expr.Expr {
 		if u.elements == nil {
 			u.elements = map[int]*expr.Expr{}
 		}
-		u.Lists, u.Out, u.elements[t.args[0].shape] = append(u.Lists, list), append(u.Out, element), element
+		u.Lists, u.Out, u.elements[t.shape] = append(u.Lists, list), append(u.Out, element), element
+		if u.isDeep = u.isDeep || t.text == flattened; u.isDeep && len(u.Lists) > 1 { // DuckDB would pair them level by level.
+			refuse(t.at, "a recursive unnest of nested lists cannot stand beside another unnest: unnest the outer lists in a subquery, and the inner ones around that")
+		}
 	}
 	return element
 }
@@ -138,11 +135,13 @@ func (b *binder) unnested(t *term, list *expr.Expr, g *grouping) *expr.Expr {
 func (b *binder) peek(t *term) expr.Type {
 	defer func(before bool) { b.peeking = before }(b.peeking)
 	b.peeking = true
-	return b.typed(t, nil).Type
+	b.spend(t.at, t.below+1)
+	return meaning.TypeOf(b.typeOf(t, nil))
 }
 
 // recursively is the text of an unnestTerm that takes apart all lists of lists, and then all structs.
-const recursively = "recursively"
+// It is resolved to the unnest of one list, which is flattened if it was of lists.
+const recursively, flattened = "recursively", "flattened"
 
 // withoutStructs returns the columns that one of a SELECT stands for, if it is the unnest of a struct or a recursive one.
 func (k *block) withoutStructs(c column) []column {
@@ -153,10 +152,11 @@ func (k *block) withoutStructs(c column) []column {
 	whole := t.args[0]
 	held := k.peek(whole)
 	if held.Kind == expr.List && t.text == recursively {
+		elements := term{kind: unnestTerm, at: t.at, block: k}
 		for held = held.Children[0]; held.Kind == expr.List; held = held.Children[0] {
-			whole = k.resolved(term{kind: functionTerm, at: t.at, text: "flatten"}, whole)
+			whole, elements.text = k.resolved(term{kind: functionTerm, at: t.at, text: "flatten"}, whole), flattened
 		}
-		whole = k.resolved(term{kind: unnestTerm, at: t.at, block: k}, whole)
+		whole = k.resolved(elements, whole)
 		c.value = whole
 	}
 	if held.Kind != expr.Struct {
@@ -169,7 +169,7 @@ func (k *block) withoutStructs(c column) []column {
 func (b *binder) membersOf(whole *term, deep bool) (columns []column) {
 	held := b.peek(whole)
 	for i, name := range held.Names {
-		if member := b.members(whole, []string{name}); deep && held.Children[i].Kind == expr.Struct {
+		if member := b.resolved(term{kind: memberTerm, at: whole.at, text: name, member: i + 1}, whole); deep && held.Children[i].Kind == expr.Struct {
 			columns = append(columns, b.membersOf(member, deep)...)
 		} else {
 			columns = append(columns, column{name: name, value: member})

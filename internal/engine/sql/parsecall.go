@@ -17,7 +17,7 @@ func (p *parser) call() *term {
 	t := term{kind: functionTerm, at: name.at, text: columnar.LowerName(name.text)}
 	switch name.key {
 	case "exists":
-		return term{kind: subqueryTerm, text: existsSubquery, at: t.at, query: parenthesized(p, p.query)}.over()
+		return term{kind: subqueryTerm, text: existsSubquery, at: t.at, query: p.enclosedQuery()}.over()
 	case "grouping", "grouping_id":
 		return term{kind: groupingTerm, at: t.at}.over(parenthesized(p, p.expressions)...)
 	case "cast", "try_cast":

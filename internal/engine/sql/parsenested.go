@@ -170,16 +170,19 @@ func (p *parser) tableFunction(s *source, name token) {
 func (p *parser) quantified(at int, op expr.Op, value *term) *term {
 	all := p.next().key == "all"
 	t := term{kind: subqueryTerm, text: inSubquery, at: at, spelled: string(op)}
-	t.query = parenthesized(p, func() *query {
-		if p.startsQuery(0) {
-			return p.query()
-		}
-		elements := term{kind: unnestTerm, at: at}.over(p.expression())
-		return &query{at: at, single: &selection{items: []selectItem{{value: elements}}, from: noFrom(at)}}
-	})
+	t.query = parenthesized(p, func() *query { return p.subquery(p.peek().at, func() *query { return p.queryOrList(at) }) })
 	if !all {
 		return t.over(value)
 	}
 	t.spelled = map[string]string{"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">"}[t.spelled]
 	return operator(at, expr.OpNot, t.over(value))
+}
+
+// queryOrList parses a query, or a list that stands for the query of its elements.
+func (p *parser) queryOrList(at int) *query {
+	if p.startsQuery(0) {
+		return p.query()
+	}
+	elements := term{kind: unnestTerm, at: at}.over(p.expression())
+	return &query{at: at, single: &selection{items: []selectItem{{value: elements}}, from: noFrom(at)}}
 }

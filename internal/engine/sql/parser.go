@@ -136,6 +136,18 @@ func parenthesized[T any](p *parser, inner func() T) T {
 	return v
 }
 
+// subquery returns the query that parse does, with its text from some offset on.
+func (p *parser) subquery(from int, parse func() *query) *query {
+	q := parse()
+	q.text = p.lexer.text[from:p.peek().at]
+	return q
+}
+
+// enclosedQuery parses a query in an expression, and its parentheses.
+func (p *parser) enclosedQuery() *query {
+	return parenthesized(p, func() *query { return p.subquery(p.peek().at, p.query) })
+}
+
 func (p *parser) columnNames() []token {
 	return parenthesized(p, func() []token { return list(p, func() token { return p.name("a column's name") }) })
 }

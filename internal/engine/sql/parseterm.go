@@ -188,14 +188,14 @@ func (p *parser) membership(value *term) (t *term) {
 
 // among parses what IN has in parentheses: a query, or a list. Both can begin with a query in parentheses of its own.
 func (p *parser) among(at int, value *term) *term {
-	in := term{kind: subqueryTerm, text: inSubquery, at: at}
+	in, from := term{kind: subqueryTerm, text: inSubquery, at: at}, p.peek().at
 	if p.startsQuery(0) {
-		in.query = p.query()
+		in.query = p.subquery(from, p.query)
 		return in.over(value)
 	}
 	items := p.expressions()
 	if first := items[0]; len(items) == 1 && first.kind == subqueryTerm && first.text == scalarSubquery {
-		in.query = p.queryAfter(first.query)
+		in.query = p.subquery(from, func() *query { return p.queryAfter(first.query) })
 		return in.over(value)
 	}
 	return operator(at, expr.OpIn, append([]*term{value}, items...)...)
@@ -205,9 +205,9 @@ func (p *parser) expressions() []*term { return list(p, p.expression) }
 
 // enclosed parses what an expression has in parentheses: another, or a query.
 func (p *parser) enclosed(at int) *term {
-	scalar := term{kind: subqueryTerm, text: scalarSubquery, at: at}
+	scalar, from := term{kind: subqueryTerm, text: scalarSubquery, at: at}, p.peek().at
 	if p.startsQuery(0) {
-		scalar.query = p.query()
+		scalar.query = p.subquery(from, p.query)
 		return scalar.over()
 	}
 	t := p.expression()
@@ -217,7 +217,7 @@ func (p *parser) enclosed(at int) *term {
 	if t.kind != subqueryTerm || t.text != scalarSubquery {
 		return t
 	}
-	scalar.query = p.queryAfter(t.query) // which may turn out to be only its first part
+	scalar.query = p.subquery(from, func() *query { return p.queryAfter(t.query) }) // which may turn out to be only its first part
 	return scalar.over()
 }
 
@@ -246,7 +246,7 @@ func (p *parser) primary() *term {
 		all := p.listLiteral(t.at)
 		return all.spelledAs("(ARRAY[", all.args, "])")
 	case after.key == "(" && p.skip("array"):
-		return term{kind: subqueryTerm, text: arraySubquery, at: t.at, query: parenthesized(p, p.query)}.over()
+		return term{kind: subqueryTerm, text: arraySubquery, at: t.at, query: p.enclosedQuery()}.over()
 	case p.skip("{"):
 		return p.structLiteral(t.at)
 	case after.key == "{" && p.skip("map {"):

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"fmt"
 	"strings"
 
 	"lockstep/internal/data/columnar"
@@ -166,15 +165,6 @@ func (w *windowSpec) terms() (all []*term) {
 		}
 	}
 	return all
-}
-
-// form spells all of a resolved call but its terms.
-func (c *windowCall) form() string {
-	form := fmt.Sprint(c.ignoreNulls, c.operands, len(c.partition), c.unit, c.exclude, mapped(c.order, func(item orderItem) [2]bool { return [2]bool{item.descending, item.nullsFirst} }))
-	for _, b := range c.bounds {
-		form += fmt.Sprint(b.direction, b.offset != nil)
-	}
-	return form
 }
 
 func (s *speller) window(t *term) {

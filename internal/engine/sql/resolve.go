@@ -1,8 +1,6 @@
 package sql
 
 import (
-	"encoding/binary"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,9 +18,10 @@ type resolver struct {
 	stage      *stage      // takes the joins of its subqueries, or is nil if it can have none
 	correlated *correlated // set in the WHERE of a subquery that may use the query around it
 	lateral    *lateral    // set in a query that reads only lists
-	selecting  *block      // takes its unnests, or is nil if it can have none
-	parameters []string    // of the lambdas around it
-	unseen     []*scope    // those of outer queries, only for a better refusal
+	inWhere    bool
+	selecting  *block   // takes its unnests, or is nil if it can have none
+	parameters []string // of the lambdas around it
+	unseen     []*scope // those of outer queries, only for a better refusal
 }
 
 // correlated is what a subquery sees of the query around it, and the columns of that which it has used.
@@ -31,48 +30,16 @@ type correlated struct {
 	borrowed []*term
 }
 
-// resolved returns t over arguments that are resolved.
-func (b *binder) resolved(t term, args ...*term) *term {
-	t.hasColumn = t.kind == columnTerm
-	key := binary.AppendUvarint([]byte{byte(t.kind)}, uint64(len(args)))
-	if t.call != nil {
-		key = fmt.Append(key, *t.call)
-	}
-	if t.window != nil {
-		key = append(key, t.window.form()...)
-	}
-	if t.kind == subqueryTerm || t.kind == listedTerm { // Each differs from all others.
-		key = binary.AppendUvarint(key, uint64(len(b.shapes)))
-	}
-	if t.kind == columnTerm || t.kind == outerTerm {
-		key = binary.AppendUvarint(key, uint64(t.value.Index))
-	}
-	for _, arg := range args {
-		key = binary.AppendUvarint(key, uint64(arg.shape))
-		t.hasColumn = t.hasColumn || arg.hasColumn && t.kind != aggregateTerm
-		t.hasAlias = t.hasAlias || arg.hasAlias
-	}
-	text := string(key) + t.text
-	if t.kind == memberTerm {
-		text = string(key) + columnar.LowerName(t.text)
-	}
-	if t.shape = b.shapes[text]; t.shape == 0 {
-		t.shape = len(b.shapes) + 1
-		b.shapes[text] = t.shape
-	}
-	whole := t.over(args...)
-	checkTerms(t.at, whole.below)
-	return whole
-}
-
 func (r resolver) resolve(t *term) *term {
 	switch {
 	case t.kind == nameTerm:
 		return r.name(t)
 	case t.kind == subqueryTerm:
 		return r.resolveSubquery(t)
-	case t.kind == aggregateTerm && r.having != nil:
-		r.having, r.list = nil, nil
+	case t.kind == aggregateTerm:
+		return r.resolveAggregate(t)
+	case t.kind == memberTerm:
+		return r.member(*t, r.resolve(t.args[0]))
 	case t.kind == windowTerm:
 		return r.resolveWindow(t)
 	case t.kind == lambdaTerm:
@@ -83,20 +50,37 @@ func (r resolver) resolve(t *term) *term {
 		t = new(*t)
 		t.block = r.selecting
 	}
-	if t.kind == aggregateTerm {
-		r.parameters = nil
+	return r.resolved(*t, mapped(t.args, r.resolve)...)
+}
+
+// resolveAggregate gives a call to the nearest query whose columns it reads.
+func (r resolver) resolveAggregate(t *term) *term {
+	if r.parameters = nil; r.having != nil {
+		r.having, r.list = nil, nil
 	}
-	args := make([]*term, len(t.args))
-	for i, arg := range t.args {
-		args[i] = r.resolve(arg)
+	giveBack := r.lateral.mark()
+	own := r.resolved(*t, mapped(t.args, r.resolve)...)
+	if r.lateral == nil || own.reads(columnTerm) || !own.reads(outerTerm) {
+		return own
 	}
-	return r.resolved(*t, args...)
+	giveBack()
+	r.spend(t.at, own.below)
+	return r.lateral.borrow(t.at, r.lateral.around.resolveAggregate(t))
 }
 
 // sessionValues are names that DuckDB gives a value of its own, unless a column has them.
 var sessionValues = wordSet("current_catalog current_date current_role current_schema current_time current_timestamp current_user localtime localtimestamp session_user user")
 
 func (r resolver) name(t *term) *term {
+	value := r.find(t)
+	if value == nil {
+		r.refuseName(t)
+	}
+	return value
+}
+
+// find returns what a name means here, or nil.
+func (r resolver) find(t *term) *term {
 	if value := r.parameter(t); value != nil {
 		return value
 	}
@@ -120,11 +104,7 @@ func (r resolver) name(t *term) *term {
 			return value
 		}
 	}
-	if value := r.lateral.find(r, t); value != nil {
-		return value
-	}
-	r.refuseName(t)
-	return nil
+	return r.lateral.find(t)
 }
 
 // meansOuter reports whether the query around has a name with dots that here begins with a column without members.
@@ -133,7 +113,7 @@ func (r resolver) meansOuter(t *term) bool {
 	if r.correlated == nil || len(members) == 0 {
 		return false
 	}
-	held := r.typeOf(c.value, nil).Type // To DuckDB, maps and JSON have members too.
+	held := r.peek(c.value) // To DuckDB, maps and JSON have members too.
 	return held.Kind != expr.Struct && held.Kind != expr.Map && !held.JSON && r.column(r.correlated.outer, t) != nil
 }
 

@@ -11,6 +11,8 @@ type scope struct {
 	tables         []table
 	columns        []column         // those of *, which also are those that need no table's name
 	places, others map[string][]int // by name, and by the other name
+	// earlier is how many of the columns stand before a comma. In a join after that comma, a name means one of the others if it can.
+	earlier int
 }
 
 // A table is a name before a dot, and the columns that can follow it.
@@ -61,6 +63,9 @@ func (s *scope) candidates(name string) []int {
 	all := s.places[columnar.LowerName(name)]
 	if all == nil {
 		all = s.others[columnar.LowerName(name)]
+	}
+	if later := slices.DeleteFunc(slices.Clone(all), func(i int) bool { return i < s.earlier }); len(later) > 0 {
+		all = later
 	}
 	if merged := slices.DeleteFunc(slices.Clone(all), func(i int) bool { return s.columns[i].merged == nil }); len(merged) > 0 {
 		return merged

@@ -88,7 +88,7 @@ func (b *binder) block(q *query, env environment, outer *scope) *block {
 		k.qualifies = b.condition(qualify, k.grouping).Conjuncts()
 	}
 	for _, t := range k.list.values {
-		value := b.typed(t, k.grouping)
+		value := b.typedItem(t, k.grouping)
 		if k.values = append(k.values, value); value.Type.Kind == expr.Interval {
 			refuse(t.at, "an interval can only be added to a date or a timestamp, or subtracted from one")
 		}
@@ -136,7 +136,7 @@ func (k *block) bindWhere(parts []Node, outer *scope) {
 		terms = operands(nil, where, expr.OpAnd)
 	}
 	r, own := k.resolver, ownersOf(parts...)
-	if outer != nil {
+	if r.inWhere = true; outer != nil {
 		r.correlated = &correlated{outer: outer}
 	}
 	var conditions []*expr.Expr
@@ -177,7 +177,7 @@ func (k *block) bindWhere(parts []Node, outer *scope) {
 func (k *block) ownConditions(t *term, own owners) []*expr.Expr {
 	all := conjuncts(k.condition(t, nil))
 	if own == nil {
-		k.input = k.stage.onto(k.input)
+		k.input = k.joinWaiting(k.stage, k.input)
 		own = ownersOf(k.input)
 	}
 	outer, rest := partition(all, func(c *expr.Expr) bool { return k.lateral == nil && slices.Contains(own.of(c), -1) })
@@ -203,25 +203,39 @@ func (k *block) bindGroups(order []orderItem) {
 	if !grouped && groups == nil {
 		return
 	}
-	g, hasSets := &grouping{columns: map[int]*expr.Expr{}, places: map[int]int{}}, k.selection.sets != nil && groups != nil
+	k.grouping = k.groupingBy(groups, k.selection.sets)
+}
+
+// groupingBy returns the grouping by some resolved terms. If there are sets, those have places in the terms.
+func (b *binder) groupingBy(groups []*term, sets []groupingSet) *grouping {
+	g := &grouping{columns: map[int]*expr.Expr{}, places: map[int]int{}}
+	var firsts []*term
 	for _, t := range groups {
-		if g.columns[t.shape] != nil {
+		if _, known := g.places[t.shape]; known {
 			continue
 		}
 		if g.places[t.shape] = len(g.groups); t.hasWindow {
 			checkOfRow(t, "GROUP BY")
 		}
-		value := k.groupBy(t.at, g, k.typed(t, nil))
-		if key := g.groupsOut[len(g.groups)-1]; hasSets && value != key { // The spelling that stands for a key is NULL with it.
-			value = choice(t.at, call(t.at, expr.OpIsNull, key), expr.NullValue(), value)
-		}
-		if g.columns[t.shape] = value; hasSets {
-			g.columns[t.shape] = meaning.Padded(value)
-		}
+		value := b.typed(t, nil)
+		firsts, g.written, g.standIns = append(firsts, t), append(g.written, value), append(g.standIns, b.groupBy(t.at, g, value))
 	}
-	if k.grouping = g; hasSets {
-		k.bindSets(groups[0].at, g, k.selection.sets, mapped(groups, func(t *term) int { return g.places[t.shape] }))
+	if sets != nil && groups != nil {
+		b.bindSets(groups[0].at, g, sets, mapped(groups, func(t *term) int { return g.places[t.shape] }))
 	}
+	for i, t := range firsts {
+		value, isInAll := g.standIns[i], g.sets == nil || !slices.Contains(g.sets.has[i], false)
+		switch _, isConstant := g.written[i].Constant(); {
+		case isConstant && isInAll: // The same literal may stand elsewhere, where only a constant will do.
+			value = cast(t.at, g.written[i], value.Type)
+		case g.sets != nil && value != g.groupsOut[i]: // The spelling that stands for a key is NULL with it.
+			value = meaning.Padded(choice(t.at, call(t.at, expr.OpIsNull, g.groupsOut[i]), expr.NullValue(), value))
+		case g.sets != nil:
+			value = meaning.Padded(value)
+		}
+		g.columns[t.shape], g.standIns[i] = value, value
+	}
+	return g
 }
 
 // resolveGroup takes a name for an alias only if it stands alone and nothing else has it.
@@ -267,35 +281,37 @@ func (k *block) finish(q *query) relation {
 	all := k.project(k.input, k.values)
 	q = q.withoutAll(len(k.values))
 	keys, distinctOn := k.sortKeys(q.order, all), k.sortKeys(k.selection.distinctOn, all)
-	all.Input = k.stage.onto(k.input) // Only now are all subqueries and calls known.
+	all.Input = k.joinWaiting(k.stage, k.input) // Only now are all subqueries and calls known.
 	last := &k.unnesting
 	if g := k.grouping; g != nil {
-		if all.Input, last = last.onto(all.Input), &g.unnesting; g.sets != nil {
+		all.Input, last = last.onto(all.Input), &g.unnesting
+		if k.follow(g.calls, all.Input); g.sets != nil {
 			all.Input = k.overSets(q.at, g, all.Input)
 		} else {
 			all.Input = g.over(all.Input)
 		}
-		all.Input = filtered(g.after.onto(all.Input), k.filters)
+		all.Input = filtered(k.joinWaiting(&g.after, all.Input), k.filters)
 	}
-	all.Input = last.onto(filtered(k.windowing.onto(all.Input), k.qualifies))
+	all.Input = last.onto(filtered(k.overWindows(&k.windowing, all.Input), k.qualifies))
 	var node Node = all
 	if k.selection.distinct {
-		node = k.distinct(all)
+		node = k.distinct(q, all)
 	} else if distinctOn != nil {
 		node = k.firstOfEach(q.at, all, distinctOn, sortKeys(q.order, keys))
 	}
 	if k.windowing.late != nil || distinctOn != nil {
-		node = &Shared{node, k.selection.items[0].value.at + 1} // No place is 0.
+		node = k.shared(node, k.origin(k.selection, ofWindows))
 	}
-	if node = sorted(node, q, keys); len(all.Out) > len(k.values) {
-		node = k.project(node, all.Out[:len(k.values)])
-	}
-	return relation{node, k.list.names}
+	return relation{k.trimmed(k.sorted(node, q, keys), len(k.values)), k.list.names}
 }
 
-// distinct returns one of each set of equal rows, with the same columns.
-func (k *block) distinct(all *Project) Node {
-	asStored := true
+// distinct returns one of each set of equal rows, with the same columns. If the rows had an order, further columns keep that.
+func (k *block) distinct(q *query, all *Project) Node {
+	var order []SortKey
+	if q.order == nil && k.lateral == nil { // A list keeps its own.
+		order = k.orderOf(all.Input, toShow)
+	}
+	asStored := order == nil
 	for i, t := range k.list.values {
 		all.Out[i].Type = groupType(all.Out[i])
 		asStored = groupKey(t.at, all.Out[i]).Equal(all.Out[i]) && asStored
@@ -307,8 +323,14 @@ func (k *block) distinct(all *Project) Node {
 	for i, t := range k.list.values {
 		chosen.Values = append(chosen.Values, k.groupBy(t.at, g, all.Values[i]))
 	}
-	chosen.Input = g.over(all.Input)
-	return chosen
+	order = k.orderOfGroups(q.at, g, order)
+	for i, key := range order {
+		order[i].Value = k.passOn(chosen, key.Value)
+	}
+	if chosen.Input = g.over(all.Input); order == nil {
+		return chosen
+	}
+	return &Sort{chosen, order}
 }
 
 // sortKeys returns expressions of the columns of all. A key that is not selected may be added to those.

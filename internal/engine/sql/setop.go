@@ -38,12 +38,18 @@ func (b *binder) combine(q *query, env environment) relation {
 		values[0], values[1] = append(values[0], expr.Bool(true)), append(values[1], expr.Bool(false))
 		all.Out = append(all.Out, b.newColumn(expr.Type{Kind: expr.Boolean}))
 	}
+	var order []SortKey
+	if q.operator == unionAll && q.order == nil {
+		order = b.orderOfParts(all, parts, values)
+	}
 	for n, r := range parts {
 		all.Inputs = append(all.Inputs, b.project(r.node, values[n]))
 	}
 	var node Node = all
 	if q.operator != unionAll {
 		node = b.asSet(q.at, operator, keepsCopies, all, len(names))
+	} else if order != nil {
+		node = &Sort{all, order}
 	}
 	keys, places := make([]*expr.Expr, len(q.order)), placesOf(names)
 	for i, item := range q.order {
@@ -55,7 +61,7 @@ func (b *binder) combine(q *query, env environment) relation {
 			refuse(item.value.at, "after %s, ORDER BY takes only the number of a column, or a name that one column has in the first part", q.operator)
 		}
 	}
-	return relation{sorted(node, q, keys), names}
+	return relation{b.trimmed(b.sorted(node, q, keys), len(names)), names}
 }
 
 // byName puts the values of each part in the order of the names that it returns, with NULL for those that the part lacks.
@@ -118,6 +124,12 @@ func uniteColumn(q *query, parts [][]*expr.Expr, i int) (t expr.Type) {
 	var values []*expr.Expr
 	for _, part := range parts {
 		values = append(values, part[i])
+	}
+	if n := slices.IndexFunc(values, func(v *expr.Expr) bool { return v.Type.Unreadable() != nil }); n >= 0 { // Then nothing will read it.
+		for _, part := range parts {
+			part[i] = expr.NullValue()
+		}
+		return expr.UnreadableType(values[n].Type.Unreadable())
 	}
 	values, err := meaning.Aligned(values...)
 	checkPart(len(parts)-1, err)

@@ -158,7 +158,7 @@ func (b *binder) groupingBits(t *term, g *grouping) *expr.Expr {
 // If the calls can be rolled up, the rows are first grouped by all groups, so that far fewer are repeated. So they are if some
 // take one value with DISTINCT, and then by that value too.
 func (b *binder) overSets(at int, g *grouping, input Node) Node {
-	groups, calls := g.groups, g.aligned(input)
+	groups, calls := g.groups, aligned(g.calls)
 	var distinct []*expr.Expr
 	rollsUp := !slices.ContainsFunc(calls, func(c Call) bool {
 		if !c.Distinct {

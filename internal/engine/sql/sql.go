@@ -99,8 +99,11 @@ func (s *Statement) bind(b *binder) (_ *Query, err error) {
 	if s.describes {
 		r = b.query(description(r.names, r.node.Columns()), environment{})
 	}
+	checkReadable(s.query.at, r.node.Columns()...)
 	check(s.query.at, meaning.CheckConverted(r.node.Columns()))
-	return &Query{Root: r.node, Names: distinctNames(r.names)}, nil
+	root := b.trimmed(b.inOrder(r.node, toShow), len(r.names))
+	checkTree(root)
+	return &Query{Root: root, Names: distinctNames(r.names)}, nil
 }
 
 // An Error is a refusal, and its place in the text.

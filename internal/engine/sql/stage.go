@@ -16,11 +16,11 @@ type stage struct {
 	unequal []*subquery
 }
 
-// onto makes the joins that are waiting.
-func (s *stage) onto(rows Node) Node {
+// joinWaiting makes the joins that are waiting at a stage.
+func (b *binder) joinWaiting(s *stage, rows Node) Node {
 	for _, u := range s.unequal {
 		if !isRepeatable(rows) {
-			rows = &Shared{rows, u.at}
+			rows = b.shared(rows, b.origin(u.syntax, ofDomain))
 		}
 		u.domain.Input = rows
 	}
@@ -31,14 +31,14 @@ func (s *stage) onto(rows Node) Node {
 	return rows
 }
 
-// awaitDomain takes a join with a subquery's rows, which the next onto or its result is the left input of.
+// awaitDomain takes a join with a subquery's rows, which the next joinWaiting or its result is the left input of.
 func (s *stage) awaitDomain(u *subquery, j *Join) {
 	if j.RepeatsLeft = u.domain != nil; j.RepeatsLeft {
 		s.unequal = append(s.unequal, u)
 	}
 }
 
-// ontoEither is onto for the subqueries of an ON. Each is joined to the side that it reads.
+// ontoEither is joinWaiting for the subqueries of an ON. Each is joined to the side that it reads.
 func (s *stage) ontoEither(at int, left, right Node) (_, _ Node) {
 	if s.unequal != nil {
 		refuseUnequal(s.unequal[0].at, "in ON")
@@ -47,7 +47,7 @@ func (s *stage) ontoEither(at int, left, right Node) (_, _ Node) {
 	for _, j := range s.joins {
 		read := &expr.Expr{Args: append(j.Condition.Conjuncts(), j.LeftKeys...)}
 		side := 1
-		if owners := ownersOf(sides[:]...).of(read); len(owners) > 1 {
+		if owners := ownersOf(sides[:]...).known(read); len(owners) > 1 {
 			refuse(at, "a subquery in ON can use only one side of the join: move it to WHERE")
 		} else if len(owners) == 1 {
 			side = owners[0]
@@ -64,8 +64,9 @@ type use struct {
 	stage *stage
 }
 
-// subqueryValue returns that of a resolved subqueryTerm, given its arguments. They read the columns of g, unless that is nil.
-func (b *binder) subqueryValue(t *term, args []*expr.Expr, g *grouping) *expr.Expr {
+// subqueryValue returns that of a resolved subqueryTerm. It reads the columns of g, unless that is nil.
+func (b *binder) subqueryValue(t *term, g *grouping) *expr.Expr {
+	operand := b.operandOf(t, g)
 	u := use{b, t.subquery, t.subquery.host}
 	if b.equate(u.subquery); g != nil && u.domain != nil {
 		refuseUnequal(u.at, "after GROUP BY")
@@ -73,20 +74,20 @@ func (b *binder) subqueryValue(t *term, args []*expr.Expr, g *grouping) *expr.Ex
 	if b.peeking {
 		u.stage = &stage{}
 	} else if g != nil {
-		u.subquery, u.stage = t.subquery.reading(args[len(args)-len(u.borrowed):]), &g.after
+		u.subquery, u.stage = t.subquery.after(g), &g.after
 	}
 	value, known := u.stage.values[t.subquery]
 	switch {
 	case known:
 		return value
 	case u.total != nil:
-		value = u.ofTotal(t.text, args)
+		value = u.ofTotal(t.text, operand)
 	case t.text == scalarSubquery:
 		value = u.scalar()
 	case t.text == existsSubquery:
 		value = u.exists()
 	default:
-		value = u.in(u.membership(expr.OpEqual, args[0]))
+		value = u.in(u.membership(expr.OpEqual, operand))
 	}
 	if u.stage.values == nil {
 		u.stage.values = map[*subquery]*expr.Expr{}
@@ -95,13 +96,18 @@ func (b *binder) subqueryValue(t *term, args []*expr.Expr, g *grouping) *expr.Ex
 	return value
 }
 
-// reading returns a copy that has other columns in place of those that it borrows.
-func (s subquery) reading(columns []*expr.Expr) *subquery {
-	to := func(column int) int {
-		return columns[slices.IndexFunc(s.borrowed, func(t *term) bool { return t.value.Index == column })].Index
+// operandOf returns that of an IN, or nil for another subquery.
+func (b *binder) operandOf(t *term, g *grouping) *expr.Expr {
+	if t.text != inSubquery {
+		return nil
 	}
+	return b.typeOf(t.args[0], g)
+}
+
+// after returns a copy that reads the columns of a grouping, in place of those that it borrows.
+func (s subquery) after(g *grouping) *subquery {
 	for _, list := range []*[]*expr.Expr{&s.outerKeys, &s.onOuter} {
-		*list = mapped(*list, func(e *expr.Expr) *expr.Expr { return e.MapColumns(to) })
+		*list = mapped(*list, func(e *expr.Expr) *expr.Expr { return g.inTermsOfGroups(e, s.borrowed) })
 	}
 	return &s
 }
@@ -178,6 +184,8 @@ func hasOneRow(node Node) bool {
 		return len(n.Lists[0]) == 1
 	case *Aggregate:
 		return n.Groups == nil
+	case *Join:
+		return n.isCross() && hasOneRow(n.Left) && hasOneRow(n.Right)
 	}
 	return false
 }
@@ -185,7 +193,7 @@ func hasOneRow(node Node) bool {
 func (u use) exists() *expr.Expr {
 	rows := u.rows
 	if u.keys == nil {
-		rows = &Limit{Input: rows, Rows: 1, At: u.at}
+		rows = &Limit{Input: rows, Rows: 1, Origin: u.origin(u.syntax, ofExists)}
 	}
 	return u.isPositive(u.summarize(rows, countRows)[0])
 }
@@ -211,7 +219,7 @@ func (u use) unknown(equality *expr.Expr) *expr.Expr {
 }
 
 // ofTotal computes the subquery's HAVING and its value after the join, so that it does so for the outer rows without a partner too.
-func (u use) ofTotal(kind string, args []*expr.Expr) *expr.Expr {
+func (u use) ofTotal(kind string, operand *expr.Expr) *expr.Expr {
 	withZeros := func(e *expr.Expr) *expr.Expr {
 		return e.Rewrite(func(e *expr.Expr) *expr.Expr {
 			if e.Op == expr.OpColumn && u.total.counts[e.Index] {
@@ -229,7 +237,7 @@ func (u use) ofTotal(kind string, args []*expr.Expr) *expr.Expr {
 	case scalarSubquery:
 		value, otherwise = meaning.Padded(u.selected()), expr.NullValue()
 	case inSubquery:
-		value = u.membership(expr.OpEqual, args[0])
+		value = u.membership(expr.OpEqual, operand)
 	}
 	if u.total.having != nil {
 		value = choice(u.at, expr.And(u.total.having...), value, otherwise)

@@ -9,9 +9,12 @@ import (
 // A subquery is a query within an expression. It is bound once for all rows of the query around it, and then joined to those.
 // See journal/subqueries-are-joins.md.
 type subquery struct {
-	at   int
-	host *stage // where it is joined, unless it is used after a grouping
-	rows Node
+	at     int
+	syntax *query
+	// inWhere says that it was written there, and has no other use. One that an alias has brought there may have many.
+	inWhere bool
+	host    *stage // where it is joined, unless it is used after a grouping
+	rows    Node
 	// selects are the values of its SELECT. They and keys read the columns of rows.
 	selects []*expr.Expr
 
@@ -53,12 +56,11 @@ func (r resolver) resolveSubquery(t *term) *term {
 	var args []*term
 	q, env, bound := t.query, r.stage.env, *t
 	env.outer, env.lateral = append(slices.Clip(env.outer), r.scope), nil
-	s := &subquery{at: t.at, host: r.stage}
+	s := &subquery{at: t.at, syntax: q, inWhere: r.inWhere, host: r.stage}
 	if q.readsLists() {
-		env.lateral = &lateral{scope: r.scope, parent: r.lateral, correlated: r.correlated}
-		s.rows = r.query(q, env).node
-		if s.borrowed, s.standIns = env.lateral.borrowed, env.lateral.standIns; s.borrowed != nil || r.lateral != nil || !t.isJoinable() {
-			bound.kind = listedTerm
+		env.lateral = &lateral{around: r}
+		if s.rows = r.query(q, env).node; len(env.lateral.borrowed) > 0 || r.lateral != nil || !t.isJoinable() {
+			bound.kind, s.borrowed, s.standIns = listedTerm, env.lateral.borrowed, env.lateral.standIns
 		}
 	} else if !t.isJoinable() {
 		refuse(t.at, "ARRAY(...), and ANY or ALL other than = ANY and <> ALL, are supported only over a row's own list: for a table, use an aggregate such as list or max")
@@ -71,6 +73,9 @@ func (r resolver) resolveSubquery(t *term) *term {
 	}
 	if s.selects == nil {
 		s.selects = s.rows.Columns()
+	}
+	if t.text != existsSubquery {
+		checkReadable(q.at, s.selects...)
 	}
 	if t.text == inSubquery && t.args[0].kind == rowTerm {
 		if len(s.selects) != len(t.args[0].args) {
@@ -121,7 +126,11 @@ func (k *block) decorrelate(s *subquery, t *term) {
 	if g != nil && g.unnesting.Lists != nil || k.windowing.late != nil || k.selection.qualify != nil || k.selection.distinctOn != nil {
 		refuse(s.at, "a subquery that uses the query around it cannot have a window or DISTINCT ON, or unnest its groups: do that in a WITH table, and select from that")
 	}
-	s.rows = k.unnesting.onto(k.stage.onto(k.input))
+	if s.rows = k.unnesting.onto(k.joinWaiting(k.stage, k.input)); g != nil {
+		k.follow(g.calls, s.rows)
+	} else if s.first && s.order == nil {
+		s.order = k.orderOf(s.rows, toDecide)
+	}
 	own := ownersOf(s.rows)
 	for _, c := range k.correlation {
 		if first, second, ok := own.equated(c); ok {
@@ -150,7 +159,7 @@ func (k *block) groupByKeys(s *subquery) {
 	}
 	s.keys = k.addGroups(g, s.keys)
 	if s.rows = g.over(s.rows); !isTotal {
-		s.rows = filtered(g.after.onto(s.rows), k.filters)
+		s.rows = filtered(k.joinWaiting(&g.after, s.rows), k.filters)
 		return
 	}
 	s.total = &total{counts: map[int]bool{}, joins: g.after.joins, having: k.filters}
@@ -195,7 +204,7 @@ func (k *block) semiJoin(t *term) bool {
 	join := &Join{Kind: kind, Right: s.rows, LeftKeys: slices.Clip(s.outerKeys), RightKeys: slices.Clip(s.keys)}
 	conditions, filters := slices.Concat(s.onOuter, s.onBoth), []*expr.Expr(nil)
 	switch {
-	case s.total != nil, t.text == existsSubquery && s.keys == nil && s.onBoth == nil:
+	case !s.inWhere, s.total != nil, t.text == existsSubquery && s.keys == nil && s.onBoth == nil:
 		return false
 	case t.text == inSubquery && t.args[0].kind == rowTerm && kind == Semi:
 		for i, value := range t.args[0].args {
@@ -224,7 +233,7 @@ func (k *block) semiJoin(t *term) bool {
 		}
 	}
 	k.stage.awaitDomain(s, join)
-	join.Left, join.Condition = k.stage.onto(k.input), expr.And(conditions...)
+	join.Left, join.Condition = k.joinWaiting(k.stage, k.input), expr.And(conditions...)
 	k.input = filtered(join, filters)
 	return true
 }

@@ -9,6 +9,7 @@ import (
 // A query is one SELECT, or other queries with an operator between them.
 type query struct {
 	at       int
+	text     string // only of one in an expression
 	with     []withTable
 	single   *selection
 	parts    []*query
@@ -81,6 +82,7 @@ type source struct {
 	on          *term
 	using       []token
 	natural     bool
+	isComma     bool // see withoutCommas
 }
 
 // noFrom returns what a SELECT without FROM reads.
@@ -104,7 +106,7 @@ const (
 	caseTerm                      // as expr.Case takes them, with the ELSE
 	castTerm                      // to
 	tryCastTerm                   // to
-	memberTerm                    // text
+	memberTerm                    // text, and member once it is resolved
 	extractTerm                   // text is the part
 	subqueryTerm                  // query, and text is its kind
 	groupingTerm                  // GROUPING(...)
@@ -112,7 +114,7 @@ const (
 	lambdaTerm                    // path has its parameters
 	parameterTerm                 // what the name of one is resolved to: text counts back from the innermost
 	namedTerm                     // text := its argument
-	unnestTerm                    // in a SELECT. text is empty, or recursively
+	unnestTerm                    // in a SELECT. text is empty, recursively or flattened
 	windowTerm                    // text, call and window
 	outerTerm                     // what a name is resolved to that a lateral borrows: value
 	listedTerm                    // what a subqueryTerm is resolved to that reads only lists
@@ -145,12 +147,14 @@ type term struct {
 	inFilter      bool
 
 	// These are set once its names are resolved.
-	value     *expr.Expr
-	subquery  *subquery
-	block     *block // of an unnest or a window
-	shape     int    // the same for equal terms
-	hasColumn bool   // outside of aggregates
-	hasAlias  bool
+	value        *expr.Expr
+	subquery     *subquery
+	block        *block // of an unnest or a window
+	shape        int    // the same for equal terms
+	hasColumn    bool   // outside of aggregates
+	hasAlias     bool
+	hasParameter bool
+	member       int // of a struct, from 1
 }
 
 // over returns t with the given arguments, unless that is too deep.

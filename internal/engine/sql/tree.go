@@ -71,6 +71,8 @@ type Join struct {
 	RepeatsLeft bool
 }
 
+func (n *Join) isCross() bool { return n.Kind == Inner && n.LeftKeys == nil && n.Condition == nil }
+
 // Aggregate gives a row for each group. With no Groups it gives exactly one, even for no rows.
 type Aggregate struct {
 	Input  Node
@@ -85,7 +87,7 @@ type Call struct {
 	// Distinct says that it takes each value of its Args once. The keys of its Order then read only those.
 	Distinct bool
 
-	ties int // the last keys of its Order that the text lacks: see aligned
+	ties int // the last keys of its Order that the text lacks: see order.go
 }
 
 // InTermsOf returns e with each of some values replaced by another.
@@ -101,7 +103,7 @@ func InTermsOf(e *expr.Expr, values, others []*expr.Expr) *expr.Expr {
 // Distinct keeps one of each set of equal rows.
 type Distinct struct{ Input Node }
 
-// Sort orders rows. A Project, a Filter and a Limit above it keep that order.
+// Sort orders rows. OrderedInput says which nodes above it keep that order.
 type Sort struct {
 	Input Node
 	Keys  []SortKey
@@ -114,8 +116,7 @@ type SortKey = expr.SortKey
 type Limit struct {
 	Input        Node
 	Rows, Offset int64
-	// At is its place in the text, and so the same in all its copies.
-	At int
+	Origin       Origin
 }
 
 // UnionAll gives the rows of all its inputs, whose columns have the types of Out, in order.
@@ -141,11 +142,11 @@ type Window struct {
 	Out []*expr.Expr
 }
 
-// Shared gives the rows of its input, which must be the same in all copies of one place in the text.
+// Shared gives the rows of its input, which must be the same in all copies that have one Origin.
 // A window decides its ties by the columns that are read, and those could differ.
 type Shared struct {
-	Input Node
-	At    int
+	Input  Node
+	Origin Origin
 }
 
 func (n *Window) Columns() []*expr.Expr { return slices.Concat(n.Input.Columns(), n.Out) }

@@ -12,15 +12,20 @@ type windowing struct {
 	// early has those that the others read.
 	early, late []*Window
 	known       map[int]*expr.Expr // by the shape of each call
-	// unordered is the place of a call that depends on the order of the rows and has no ORDER BY, or 0.
-	unordered int
+	// distinct has the calls that take each value once, whose ties are their own affair.
+	distinct map[*expr.WindowCall]bool
 }
 
-func (w *windowing) onto(rows Node) Node {
-	if w.unordered > 0 && isSorted(rows) {
-		refuse(w.unordered, "this window does not follow the ORDER BY of a subquery: give it its own, as in OVER (ORDER BY x)")
-	}
+// overWindows returns some rows with the results of the calls. The aggregates of a window decide their ties as those of a grouping do.
+func (b *binder) overWindows(w *windowing, rows Node) Node {
+	written := rows
 	for _, window := range slices.Concat(w.early, w.late) {
+		aggregates, _ := partition(window.Calls, func(c *expr.WindowCall) bool { return c.Aggregate != nil && !w.distinct[c] })
+		calls := mapped(aggregates, func(c *expr.WindowCall) Call { return Call{Aggregate: c.Aggregate} })
+		b.follow(calls, written)
+		for i, c := range aligned(calls) {
+			aggregates[i].Aggregate = c.Aggregate
+		}
 		window.Input, rows = rows, window
 	}
 	return rows
@@ -32,7 +37,9 @@ func (b *binder) addWindowCall(windows *[]*Window, over expr.Window, call *expr.
 		return slices.EqualFunc(w.Partition, over.Partition, (*expr.Expr).Equal) && (&expr.Aggregate{Order: w.Order}).SameRows(&expr.Aggregate{Order: over.Order})
 	})
 	if i < 0 {
-		b.sources++
+		if !b.peeking {
+			b.sources++
+		}
 		checkTables(0, b.sources)
 		i, *windows = len(*windows), append(*windows, &Window{Window: over})
 	}
@@ -83,15 +90,20 @@ func (b *binder) windowValue(t *term, g *grouping) *expr.Expr {
 		w.over.Order = append(w.over.Order, sortKey(item, b.typed(terms[len(t.window.partition)+i], g)))
 	}
 	if w.known == nil {
-		w.known = map[int]*expr.Expr{}
+		w.known, w.distinct = map[int]*expr.Expr{}, map[*expr.WindowCall]bool{}
 	}
 	w.known[t.shape] = w.value()
 	return w.known[t.shape]
 }
 
+// add returns the column of a call. If that depends on the order of the rows and its window has none, it takes the one that they come in.
 func (w windowed) add(call *expr.WindowCall) *expr.Expr {
-	if w.over.Order == nil && ((&expr.Window{Calls: []*expr.WindowCall{call}}).SeesTies() || call.Aggregate != nil && call.Aggregate.Sorts() && call.Aggregate.Order == nil) {
-		w.unordered = w.t.at
+	if w.over.Order == nil && w.g == nil && !w.peeking && (&expr.Window{Calls: []*expr.WindowCall{call}}).SeesTies() {
+		w.over.Order = w.orderOf(w.t.block.input, toDecide)
+		hasPeers := call.Frame[0].Unit == expr.Peers || call.Frame[1].Unit == expr.Peers || call.Exclude == expr.ExcludeGroup || call.Exclude == expr.ExcludeTies
+		if w.over.Order != nil && hasPeers {
+			refuse(w.t.at, "this frame cannot follow the order of a subquery or a list: give the window its own, as in OVER (ORDER BY x)")
+		}
 	}
 	return w.addWindowCall(&w.late, w.over, call)
 }
@@ -172,7 +184,8 @@ func (w windowed) aggregate() *expr.Expr {
 	if !t.call.distinct {
 		order = w.over.Order
 	}
-	a, result := w.aggregateOf(&t, w.g, order)
+	c, result := w.aggregateOf(&t, w.g, order)
+	a := c.Aggregate
 	if t.call.distinct { // It takes the first row that has each value.
 		if frame[0].Unit != expr.Unbounded || frame[1].Unit == expr.Rows || t.window.exclude != "" {
 			refuse(t.at, "with DISTINCT, a frame must begin with UNBOUNDED PRECEDING, and can neither end with a count of ROWS nor have an EXCLUDE")
@@ -181,7 +194,7 @@ func (w windowed) aggregate() *expr.Expr {
 		a.Filter = expr.And(append(a.Filter.Conjuncts(), call(t.at, expr.OpEqual, w.addWindowCall(&w.early, alike, rowNumber()), number(1)))...)
 	}
 	bound := &expr.WindowCall{Aggregate: a, Type: a.Type, Frame: frame, Exclude: t.window.exclude}
-	if bound.IsOfWhole() {
+	if w.distinct[bound] = c.Distinct; bound.IsOfWhole() {
 		w.over.Order = nil
 	}
 	return meaning.Padded(result(w.add(bound)))
@@ -237,6 +250,7 @@ func (b *binder) firstOfEach(at int, rows Node, keys []*expr.Expr, order []SortK
 	var w windowing
 	over := expr.Window{Partition: mapped(keys, func(key *expr.Expr) *expr.Expr { return groupKey(at, key) })}
 	over.Order = slices.DeleteFunc(order, func(key SortKey) bool { return slices.ContainsFunc(over.Partition, key.Value.Equal) })
+	over.Order = append(over.Order, b.orderOf(rows, toDecide)...)
 	isFirst := call(at, expr.OpEqual, b.addWindowCall(&w.late, over, rowNumber()), number(1))
-	return &Project{&Filter{w.onto(rows), isFirst}, rows.Columns(), rows.Columns()}
+	return &Project{&Filter{b.overWindows(&w, rows), isFirst}, rows.Columns(), rows.Columns()}
 }

@@ -33,6 +33,7 @@ type request struct {
 }
 
 func parse(encoded []byte) (r *request, err error) {
+	defer planner.CatchBug(&err)
 	r = &request{}
 	if err := exactjson.Unmarshal(encoded, &r.Args); err != nil {
 		return nil, fmt.Errorf("reading the query's arguments: %w", err)
@@ -56,7 +57,8 @@ func Inputs(ctx context.Context, encoded []byte) ([]lockstep.Input, any, error) 
 	return planner.List(ctx, r.sources)
 }
 
-func bind(ctx context.Context, s *lockstep.Saved) (*request, error) {
+func bind(ctx context.Context, s *lockstep.Saved) (_ *request, err error) {
+	defer planner.CatchBug(&err)
 	r, err := parse(s.Args)
 	if err != nil {
 		return nil, err
@@ -105,7 +107,8 @@ func Check(ctx context.Context, s *lockstep.Saved) error {
 	return err
 }
 
-func prepare(ctx context.Context, s *lockstep.Saved) (*planner.Query, error) {
+func prepare(ctx context.Context, s *lockstep.Saved) (_ *planner.Query, err error) {
+	defer planner.CatchBug(&err)
 	r, err := bind(ctx, s)
 	if err != nil {
 		return nil, err

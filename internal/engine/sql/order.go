@@ -1,0 +1,225 @@
+package sql
+
+import (
+	"slices"
+
+	"lockstep/internal/engine/expr"
+	"lockstep/internal/engine/meaning"
+)
+
+// Rows have the order that a subquery's ORDER BY gave them, though few nodes can be run in an order. So whatever depends on it
+// asks orderOf for its keys, and sorts by those itself. The optimizer drops each Sort that nothing needs.
+// See journal/order-of-a-subquery.md.
+
+// A need says which orders count for something that depends on one.
+type need struct {
+	// decides is set if the order picks rows or values. Otherwise it only arranges the output.
+	decides bool
+	// limits counts an ORDER BY that has a LIMIT, and lists counts the order of the elements of a single list.
+	limits, lists bool
+}
+
+var toDecide, toShow = need{decides: true, limits: true, lists: true}, need{limits: true}
+
+// orderOf returns the order of a node's rows as keys that read its columns, or nil. It may add columns to the node for that.
+// Once it has been asked toDecide, it adds no more.
+func (b *binder) orderOf(node Node, want need) []SortKey {
+	switch n := node.(type) {
+	case *Sort:
+		return slices.Clip(n.Keys)
+	case *Filter:
+		return b.orderOf(n.Input, want)
+	case *Window:
+		return b.orderOf(n.Input, want)
+	case *Shared:
+		return b.orderOf(n.Input, want)
+	case *Limit:
+		if want.limits {
+			return b.orderOf(n.Input, want)
+		}
+	case *Project:
+		return mapped(b.orderOf(n.Input, want), func(key SortKey) SortKey {
+			key.Value = b.passOn(n, key.Value)
+			return key
+		})
+	case *Unnest:
+		keys := b.orderOf(n.Input, want)
+		if keys == nil && !(want.lists && hasOneRow(n.Input)) {
+			return nil
+		}
+		if n.Position == nil {
+			n.Position = b.newColumn(positionType)
+		}
+		return append(keys, SortKey{Value: n.Position})
+	case *Join:
+		return b.orderOfJoin(n, want)
+	}
+	return nil
+}
+
+// orderOfJoin goes by the side that is written first, or whose rows are all kept. DuckDB goes by the larger side, so no order is
+// wrong if that is the other. A large join is not sorted just to show the order of a range, or of the few rows that a LIMIT has picked.
+func (b *binder) orderOfJoin(j *Join, want need) []SortKey {
+	if j.Kind.filters() || j.Kind == Inner && hasOneRow(j.Right) {
+		return b.orderOf(j.Left, want)
+	}
+	first, second := j.Left, j.Right
+	switch j.Kind {
+	case Right:
+		first, second = second, first
+	case Inner, Full:
+		want.lists, want.limits = false, want.decides
+	}
+	keys := b.orderOf(first, want)
+	if want.lists = false; want.decides {
+		return slices.Concat(keys, b.orderOf(second, want))
+	}
+	return keys
+}
+
+// passOn returns the column in which a Project has a value of its input, and adds one if there is none.
+func (b *binder) passOn(p *Project, value *expr.Expr) *expr.Expr {
+	if i := slices.IndexFunc(p.Values, value.Equal); i >= 0 {
+		return p.Out[i]
+	}
+	column := b.newColumn(meaning.TypeOf(value))
+	p.Values, p.Out = append(slices.Clip(p.Values), value), append(slices.Clip(p.Out), column)
+	return column
+}
+
+// OrderedInput returns the input in whose order a node gives its rows when it is run, or nil.
+func OrderedInput(node Node) Node {
+	switch n := node.(type) {
+	case *Filter:
+		return n.Input
+	case *Project:
+		return n.Input
+	case *Limit:
+		return n.Input
+	case *Unnest:
+		return n.Input
+	}
+	return nil
+}
+
+// inOrder returns a node that gives some rows in their order when it is run. It may have further columns.
+func (b *binder) inOrder(rows Node, want need) Node {
+	keys, source := b.orderOf(rows, want), rows
+	for OrderedInput(source) != nil {
+		source = OrderedInput(source)
+	}
+	if _, sorts := source.(*Sort); sorts || keys == nil || hasOneRow(source) {
+		return rows
+	}
+	return &Sort{rows, keys}
+}
+
+// trimmed returns a node's first columns, without those that are there for its order.
+func (b *binder) trimmed(node Node, width int) Node {
+	if columns := node.Columns(); len(columns) > width {
+		return b.project(node, columns[:width:width])
+	}
+	return node
+}
+
+// sorted applies a query's ORDER BY, given its keys, and its LIMIT.
+func (b *binder) sorted(node Node, q *query, keys []*expr.Expr) Node {
+	if q.order != nil {
+		node = &Sort{node, sortKeys(q.order, keys)}
+	}
+	if q.limit != nil {
+		node = &Limit{Input: b.inOrder(node, toDecide), Rows: *q.limit, Offset: q.offset, Origin: b.origin(q.limit, ofLimit)}
+	}
+	return node
+}
+
+// shared returns rows that are computed once. All their copies need the same columns, whichever of them is later asked for its order.
+func (b *binder) shared(rows Node, origin Origin) Node {
+	b.orderOf(rows, toDecide)
+	return &Shared{rows, origin}
+}
+
+// orderOfParts returns the order of a UNION ALL if a part has one: part by part, and each in its own. It adds the keys to the union's
+// columns, and to the values that each part gives for those.
+func (b *binder) orderOfParts(all *UnionAll, parts []relation, values [][]*expr.Expr) (keys []SortKey) {
+	add := func(key SortKey, of func(part int) *expr.Expr) {
+		for n := range values {
+			values[n] = append(values[n], of(n))
+		}
+		key.Value = b.newColumn(key.Value.Type)
+		all.Out, keys = append(all.Out, key.Value), append(keys, key)
+	}
+	for own, part := range parts {
+		for _, key := range b.orderOf(part.node, toShow) {
+			if keys == nil {
+				add(SortKey{Value: number(0)}, number)
+			}
+			b.spend(0, len(parts))
+			add(key, func(n int) *expr.Expr {
+				if n == own {
+					return key.Value
+				}
+				return cast(0, expr.NullValue(), key.Value.Type)
+			})
+		}
+	}
+	return keys
+}
+
+// orderOfGroups returns the order of a grouping's rows in which each stands where its first row did. It adds calls for the keys.
+func (b *binder) orderOfGroups(at int, g *grouping, order []SortKey) []SortKey {
+	b.spend(at, len(order)*len(order))
+	return mapped(order, func(key SortKey) SortKey {
+		first, err := expr.Aggregate{Op: "first", Args: []*expr.Expr{key.Value}, Order: order}.Bind()
+		check(at, err)
+		key.Value = b.add(g, Call{Aggregate: first})
+		return key
+	})
+}
+
+// follow has those calls that depend on the order of some rows take them in it, as far as their own keys leave that open.
+func (b *binder) follow(calls []Call, rows Node) {
+	if !slices.ContainsFunc(calls, Call.followsRows) {
+		return
+	}
+	order := b.orderOf(rows, toDecide)
+	b.spend(0, len(calls)*len(order))
+	for i, c := range calls {
+		if c.followsRows() {
+			calls[i] = c.withTies(order)
+		}
+	}
+}
+
+func (c Call) followsRows() bool { return c.Sorts() && !c.Distinct }
+
+// withTies returns the call with further keys.
+func (c Call) withTies(keys []SortKey) Call {
+	if len(keys) > 0 {
+		c.Aggregate = new(*c.Aggregate)
+		c.Order, c.ties = slices.Concat(c.Order, keys), c.ties+len(keys)
+	}
+	return c
+}
+
+// aligned returns the calls, with further keys for those whose ties should be decided alike. The elements of list(a) and list(b)
+// are then of the same rows, as are arg_max(a, t) and arg_max(b, t). In DuckDB they are, since it takes the rows as they come.
+func aligned(calls []Call) []Call {
+	takesOrder := func(c Call) bool { return c.followsRows() && (c.Order != nil || c.StateSize() == expr.AllRowsState) }
+	sorting, _ := partition(calls, takesOrder)
+	checkTerms(0, len(sorting)*len(sorting))
+	return mapped(calls, func(c Call) Call {
+		var ties []SortKey
+		for j := 0; takesOrder(c) && j < len(sorting); j++ {
+			value := sorting[j].Distinguished()[0]
+			if c.SameRows(sorting[j].Aggregate) && !slices.ContainsFunc(ties, func(k SortKey) bool { return k.Value.Equal(value) }) {
+				ties = append(ties, SortKey{Value: value})
+			}
+		}
+		// A value decides its own ties anyway.
+		if n := len(ties); n > 0 && ties[n-1].Value.Equal(c.Args[0]) {
+			ties = ties[:n-1]
+		}
+		return c.withTies(ties)
+	})
+}
