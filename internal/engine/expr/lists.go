@@ -43,13 +43,13 @@ func listFunctions() []function {
 			Entry: Entry{Name: "list_contains", Aliases: []Op{"list_has", "array_contains", "array_has"}, Usage: "list_contains(list, x)", Meaning: Collects},
 			bind:  bindSearch(Boolean), nulls: FirstOperand, fails: neverFails,
 			lazy: func(c compiler, e *Expr) kernel {
-				return c.strictly(e, func(out *vector, args []*vector) {
+				return strict(e.Type, func(out *vector, args []*vector) {
 					for i := range out.ints {
 						if out.ints[i] = min(positionIn(args, i), 1); out.isNull(i) && !args[0].isNull(i) && args[0].starts[i] == args[0].ends[i] {
 							out.null[i] = 0 // Not even a NULL is in an empty list.
 						}
 					}
-				}, nil)
+				}, c.compileAll(e.Args)...)
 			},
 		},
 		{

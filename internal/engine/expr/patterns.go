@@ -15,12 +15,15 @@ import (
 func patternFunctions() []function {
 	lowered := func(op Op, operands int) func(Builder, []*Expr) (*Expr, error) {
 		return taking(operands, operands, func(b Builder, args []*Expr) (*Expr, error) {
-			text, err1 := b.Call("lower", args[0])
-			pattern, err2 := b.Call("lower", args[1])
-			if err1 != nil || err2 != nil {
-				return nil, nil
+			var all []*Expr
+			for _, arg := range args { // The escape too, which the pattern has in lower case.
+				lower, err := b.Call("lower", arg)
+				if err != nil {
+					return nil, nil
+				}
+				all = append(all, lower)
 			}
-			return b.Call(op, append([]*Expr{text, pattern}, args[2:]...)...)
+			return b.Call(op, all...)
 		})
 	}
 	return []function{

@@ -111,6 +111,9 @@ func (c compiler) boundsTest(e, input *Expr, want int64) func(columnar.Bounds) b
 		stored.AppendBytes(b.Greatest)
 		values.reset(input.Type.Kind, 2)
 		reader.readValues(values, &stored, All(2))
+		if k := input.Type.Kind; k.hasDate() && values.ints[0] < -infinity(k) { // A cast makes a finite time of it, which breaks the order.
+			return true
+		}
 		if !input.Type.Kind.isFloat() {
 			if bytes.Equal(b.Least, b.Greatest) { // as for a partition's value
 				return ofValue(nil, All(1)).is(want)

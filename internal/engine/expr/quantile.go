@@ -129,7 +129,7 @@ func (q *quantile) finish(out *vector, groups []int32) {
 	}
 }
 
-// interpolate sets the ith result. It computes in doubles whatever the type, as DuckDB does, but never leaves the two values' range.
+// interpolate sets the ith result. It rounds as DuckDB does, but never leaves the two values' range.
 func (q *quantile) interpolate(out *vector, i int, weight float64) {
 	v, low, high := q.found, 2*i, 2*i+1
 	between := func(x, y float64) float64 {
@@ -149,22 +149,37 @@ func (q *quantile) interpolate(out *vector, i int, weight float64) {
 		out.floats()[i] = between(v.floats()[low], v.floats()[high])
 	case out.kind == Double:
 		out.floats()[i] = f
-	case q.t.Precision > wordDigits && y.float()-x.float() < 0x1p126:
-		distance, _ := y.sub(x)
-		step, _ := wholeFloat(math.Trunc(distance.float() * weight))
-		x, _ = x.add(step)
+	case weight == 0:
 		out.setExact(i, x)
 	default:
-		if out.kind != Decimal {
-			f = math.Round(f)
+		z := partWay(x, y, weight, q.t, f)
+		if z.compare(y) > 0 {
+			z = y
+		} else if z.compare(x) < 0 {
+			z = x
 		}
-		if z, _ := wholeFloat(math.Trunc(f)); z.compare(y) >= 0 && weight > 0 {
-			x = y
-		} else if z.compare(x) > 0 && weight > 0 {
-			x = z
-		}
-		out.setExact(i, x)
+		out.setExact(i, z)
 	}
+}
+
+// partWay returns the decimal or the time that lies some weight from x to y, rounded as in DuckDB.
+// Mean is what doubles give for it, which serves if the distance does not fit the type.
+func partWay(x, y int128, weight float64, t Type, mean float64) int128 {
+	distance, fits := y.sub(x)
+	round := math.Trunc
+	switch {
+	case t.Kind != Decimal:
+		round, fits = math.Round, distance.isNarrow()
+	case t.Precision <= wordDigits:
+		mean, fits = math.FMA(y.float()-x.float(), weight, x.float()), false
+	}
+	if !fits {
+		z, _ := wholeFloat(round(mean))
+		return z
+	}
+	step, _ := wholeFloat(round(distance.float() * weight))
+	z, _ := x.add(step)
+	return z
 }
 
 // A recordSelector sorts values of any type.

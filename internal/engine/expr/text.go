@@ -2,7 +2,6 @@ package expr
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"lockstep/internal/data/columnar/mem"
-	"lockstep/internal/lazy"
 )
 
 // This file has the casts to and from VARCHAR.
@@ -193,11 +191,11 @@ func parseFloat(s string, bits int) (_ float64, ok bool) {
 
 // parseExact rounds halves away from zero.
 func parseExact(s string, to *Type) (x int128, ok bool) {
-	s = bareNumber(s)
-	if len(s) > 2 && s[0] == '0' && strings.Contains("xXbB", s[1:2]) && to.Kind != Decimal {
+	if s = afterSpaces(s); len(s) > 2 && s[0] == '0' && strings.Contains("xXbB", s[1:2]) && to.Kind != Decimal {
 		n, err := strconv.ParseUint(s, 0, 64)
-		return int128{low: n}, err == nil
+		return int128{low: n}, err == nil && s[2] != '_'
 	}
+	s = bareNumber(s)
 	sign, exponent := int64(1), int64(0)
 	if s != "" && (s[0] == '-' || s[0] == '+') {
 		sign, s = int64(1-2*mem.Bit(s[0] == '-')), s[1:]
@@ -226,58 +224,4 @@ func parseExact(s string, to *Type) (x int128, ok bool) {
 	}
 	x, fits := x.shift(max(wanted, 0))
 	return x, ok && fits
-}
-
-// timePattern ends in an offset or in the name of a zone. As in DuckDB, a cast to a type with no zone ignores both.
-var timePattern = lazy.Compile(`^(?:(-?\d{2,7})([-/ ])(\d\d?)([-/ ])(\d\d?)( \((?i:BC)\))?(?:T|\s+|$))?` +
-	`(?:(\d\d?):(\d\d?)(?::(\d\d?)(?:\.(\d*))?)?(?:Z|([-+])(\d\d)(?::?(\d\d)(?::(\d\d))?)?| ([\w/:+-]+))?)?$`)
-
-func parseTime(s string, k Kind) (_ int64, ok bool) {
-	s = withoutSpaces(s)
-	if layout := time.DateTime; k.hasDate() && (len(s) == len(time.DateOnly) || len(s) == len(layout)) { // The usual forms, five times as fast.
-		if t, err := time.Parse(layout[:len(s)], s); err == nil {
-			days, seconds := floorDivide(t.Unix(), secondsInDay)
-			return ticks(days, ticksInDay(k), seconds*(ticksInDay(k)/secondsInDay)), true
-		}
-	}
-	if i := slices.Index([]string{"-infinity", "epoch", "infinity", "-inf", "epoch", "inf"}, strings.ToLower(s)); i >= 0 {
-		return int64(i%3-1) * infinity(k), k.hasDate()
-	}
-	parts := timePattern().FindStringSubmatch(s)
-	// With no date, only an offset can follow the seconds.
-	if parts == nil || s == "" || s[len(s)-1] == 'T' && parts[7] == "" || parts[2] != parts[4] || parts[1] == "" && (k.hasDate() || parts[15] != "" || parts[9] == "" && len(s) > len("12:30")) {
-		return 0, false
-	}
-	number := func(text string) int {
-		n, _ := strconv.Atoi(cmp.Or(text, "0"))
-		return n
-	}
-	year, month, day, hour, minute, second := number(parts[1]), number(parts[3]), number(parts[5]), number(parts[7]), number(parts[8]), number(parts[9])
-	nanos := int64(hour*3600+minute*60+second)*1e9 + int64(number((parts[10] + "000000000")[:9]))
-	clock := nanos / (nanosInDay / ticksInDay(k))
-	if ok = minute < 60 && second < 60 && nanos <= nanosInDay; parts[1] == "" {
-		return clock, ok
-	}
-	if parts[6] != "" {
-		year, ok = 1-year, ok && year > 0
-	}
-	t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
-	days := t.Unix() / secondsInDay
-	switch ok = ok && int(t.Month()) == month; {
-	case !ok || k == Date:
-		return days, ok && max(days, -days) < infinity(Date)
-	case k.isTimeOfDay():
-		return clock % ticksInDay(k), true
-	case k.hasZone():
-		offset := offsetSeconds(parts[11], parts[12], parts[13], parts[14])
-		if name := parts[15]; name != "" {
-			zone := namedZone(name)
-			if zone == nil || !isAgreed(zone, t) {
-				return 0, false
-			}
-			offset = offsetAt(zone, t.Add(time.Duration(nanos)))
-		}
-		clock -= int64(offset) * (ticksInDay(k) / secondsInDay)
-	}
-	return ticks(days, ticksInDay(k), clock), true
 }

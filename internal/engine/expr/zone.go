@@ -1,15 +1,35 @@
 package expr
 
 import (
+	"archive/zip"
 	"cmp"
+	_ "embed"
+	"io"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
-	_ "time/tzdata" // A function's machine may have no zones.
 
 	"lockstep/internal/lazy"
 )
+
+// zoneFiles is IANA's database of zones 2026f, which is in the public domain: the files under tzdata/zoneinfo in version 2026.6 of
+// Python's package tzdata. A machine's own is never read, since the workers of one job could then disagree. Go's copy is older,
+// and differs from DuckDB's before 1970. TestEveryZoneHasDuckDBsOffsets tells when a newer DuckDB needs newer files.
+//
+//go:embed zones.zip
+var zoneFiles string
+
+// zoneLoaders has one for each zone, by its name in upper case.
+var zoneLoaders = sync.OnceValue(func() map[string]func() *time.Location {
+	loaders := map[string]func() *time.Location{}
+	for _, file := range must(zip.NewReader(strings.NewReader(zoneFiles), int64(len(zoneFiles)))).File {
+		loaders[strings.ToUpper(file.Name)] = sync.OnceValue(func() *time.Location {
+			return must(time.LoadLocationFromTZData(file.Name, must(io.ReadAll(must(file.Open())))))
+		})
+	}
+	return loaders
+})
 
 // shortZones are the names that DuckDB takes from ICU, and that the IANA database lacks.
 var shortZones = map[string]string{
@@ -18,41 +38,24 @@ var shortZones = map[string]string{
 	"CTT": "Asia/Shanghai", "EAT": "Africa/Nairobi", "ECT": "Europe/Paris", "IET": "America/Indianapolis", "IST": "Asia/Kolkata", //nolint:misspell // a zone's name
 	"JST": "Asia/Tokyo", "MIT": "Pacific/Apia", "NET": "Asia/Yerevan", "NST": "Pacific/Auckland", "PLT": "Asia/Karachi",
 	"PNT": "America/Phoenix", "PRT": "America/Puerto_Rico", "PST": "America/Los_Angeles", "SST": "Pacific/Guadalcanal", "VST": "Asia/Ho_Chi_Minh",
+	"CANADA/EAST-SASKATCHEWAN": "America/Regina", "US/PACIFIC-NEW": "America/Los_Angeles",
 }
 
-var (
-	offsetZone = lazy.Compile(`^(?i:UTC|GMT)([-+])(\d\d?)(?::?(\d\d))?$`)
-	zoneWord   = lazy.Compile(`[a-z]+`)
-	zones      sync.Map // those that have been found, by name
-)
+var offsetZone = lazy.Compile(`^(?i:UTC|GMT)([-+])(\d\d?)(?::?(\d\d))?$`)
 
-// namedZone returns nil if there is none of that name.
+// namedZone returns nil if there is none of that name, in any case of its letters.
 func namedZone(name string) *time.Location {
-	if zone, ok := zones.Load(name); ok {
-		return zone.(*time.Location)
-	}
 	if parts := offsetZone().FindStringSubmatch(name); parts != nil {
 		if strings.EqualFold(name[:3], "UTC") && parts[3] > "00" { // DuckDB drops these minutes. Neither answer would be right.
 			return nil
 		}
 		return time.FixedZone(name, offsetSeconds(parts[1], parts[2], parts[3], ""))
 	}
-	upper := strings.ToUpper(name)
-	titled := zoneWord().ReplaceAllStringFunc(strings.ToLower(name), func(word string) string { return strings.ToUpper(word[:1]) + word[1:] })
-	for _, spelled := range []string{cmp.Or(shortZones[upper], upper), name, titled} {
-		if zone, err := time.LoadLocation(spelled); err == nil && !strings.HasPrefix(upper, "LOCAL") { // That would be the worker's own.
-			zones.Store(strings.Clone(name), zone)
-			return zone
-		}
+	name = strings.ToUpper(name)
+	if load := zoneLoaders()[strings.ToUpper(cmp.Or(shortZones[name], name))]; load != nil {
+		return load()
 	}
 	return nil
-}
-
-// isAgreed reports whether all databases have the same rules for a zone at some time. Before 1970 they differ
-// by design, so a worker's own could give another answer than DuckDB, or than another worker.
-func isAgreed(zone *time.Location, t time.Time) bool {
-	from, to := t.In(zone).ZoneBounds()
-	return t.Year() >= 1970 || from.IsZero() && to.IsZero()
 }
 
 // offsetSeconds takes the parts of an offset from UTC, of which any may be empty.

@@ -71,6 +71,8 @@ type windowed struct {
 	t    *term
 	g    *grouping
 	over expr.Window
+	// ranged is the value to which the offsets of a RANGE are added.
+	ranged *expr.Expr
 }
 
 // windowValue returns that of a resolved windowTerm.
@@ -89,11 +91,25 @@ func (b *binder) windowValue(t *term, g *grouping) *expr.Expr {
 	for i, item := range t.window.order {
 		w.over.Order = append(w.over.Order, sortKey(item, b.typed(terms[len(t.window.partition)+i], g)))
 	}
+	if t.window.unit == "RANGE" && len(w.over.Order) == 1 {
+		w.ranged = w.over.Order[0].Value
+		w.roundOrder(terms[len(t.window.partition)+1:])
+	}
 	if w.known == nil {
 		w.known, w.distinct = map[int]*expr.Expr{}, map[*expr.WindowCall]bool{}
 	}
 	w.known[t.shape] = w.value()
 	return w.known[t.shape]
+}
+
+// roundOrder has a window go by floats if an offset of its RANGE is one. Large integers that round alike are then peers, as in DuckDB.
+func (w windowed) roundOrder(offsets []*term) {
+	key := &w.over.Order[0]
+	for _, offset := range offsets {
+		if distance := w.typed(offset, w.g); distance.Type.Kind == expr.Float || distance.Type.Kind == expr.Double {
+			key.Value = cast(offset.at, w.ranged, call(offset.at, expr.OpAdd, key.Value, distance).Type)
+		}
+	}
 }
 
 // add returns the column of a call. If that depends on the order of the rows and its window has none, it takes the one that they come in.
@@ -226,7 +242,7 @@ func (w windowed) byValue(offset *term, direction int) expr.Bound {
 		refuse(offset.at, "a RANGE with an offset needs exactly one value in ORDER BY")
 	}
 	key, distance := w.over.Order[0], w.typed(offset, w.g)
-	value := key.Value
+	value := w.ranged
 	if value.Type.IsInteger() && value.Type.Kind != expr.BigInt { // so that no limit overflows
 		value = cast(offset.at, value, expr.Type{Kind: map[bool]expr.Kind{true: expr.BigInt, false: expr.HugeInt}[value.Type.FitsWord()]})
 	}
@@ -241,7 +257,11 @@ func (w windowed) byValue(offset *term, direction int) expr.Bound {
 		refuse(offset.at, "a RANGE of months or years is supported only for dates: cast the timestamp to DATE, or count days")
 	}
 	op := map[bool]expr.Op{true: expr.OpAdd, false: expr.OpSubtract}[direction > 0 != key.Descending]
-	both := call(offset.at, expr.OpLess, value, call(offset.at, op, value, distance)).Args
+	limit := call(offset.at, op, value, distance)
+	if !key.Value.Type.Equal(w.ranged.Type) {
+		value = key.Value
+	}
+	both := call(offset.at, expr.OpLess, value, limit).Args
 	return expr.Bound{Unit: expr.Values, Key: both[0], Limit: both[1]}
 }
 
