@@ -8,6 +8,6 @@ Times before 1970 in Oslo or Amsterdam, and any in `UTC+05:30`, were cast to oth
 
 **Fix.** Both are bad casts again, as they were in 08eb69c1. Go has no call that loads its embedded copy alone.
 
-**What is left.** A machine whose database is out of date has old rules for recent years.
+**What was left.** A machine whose database was out of date had old rules for recent years. [A later fix](named-zone-follows-the-machines-database.md) ended that.
 
-**Test.** `TestATimeOnWhichDuckDBAndTheZonesMayDisagreeIsABadCast` in `internal/engine/expr`.
+**Test.** `TestAnOffsetWhoseMinutesDuckDBDropsIsABadCast` in `internal/engine/expr`.

@@ -344,6 +344,13 @@ def test_a_collation_that_ignores_case_is_honoured(query, wanted):
     assert answer(query) == wanted
 
 
+def test_a_list_of_ordered_categories_is_refused_for_their_order():
+    pd.DataFrame({"impact": pd.Categorical(["HIGH", "LOW"], ["LOW", "HIGH"], ordered=True)}).to_parquet("t.parquet")
+    with pytest.raises(lockstep.Refused, match="are ordered categories"):
+        answer("SELECT list(impact) FROM t")
+    assert answer("SELECT list(impact::VARCHAR) FROM t") == [["HIGH", "LOW"]]
+
+
 def test_sparks_old_calendar_is_kept_or_converted():
     days = [datetime.date(1, 1, 1), datetime.date(1000, 3, 1), datetime.date(1582, 10, 4), datetime.date(2024, 1, 1)]
     julian = pa.array([-719164, -354221, -141428, 19723], pa.date32())

@@ -58,6 +58,18 @@ func TestARangeWithAnOffsetThatIsAFloatGoesByFloats(t *testing.T) {
 	})
 }
 
+func TestZonedTimesBCAreTruncatedAsInDuckDB(t *testing.T) {
+	withTables(t, map[string]string{
+		"t": "SELECT make_date(year, 6, 15)::TIMESTAMPTZ AS time FROM unnest([-1000, -999, -100, -99, -43, -10, -9, -8, 0, 1, 9, 10, 100, 2024]) _(year)",
+	}, func(j judge) {
+		var items []string
+		for _, unit := range []string{"quarter", "year", "decade", "century", "millennium"} {
+			items = append(items, fmt.Sprintf("date_trunc('%s', a.time), date_diff('%[1]s', a.time, b.time)", unit))
+		}
+		j.answersEach(t, twoRanks, "SELECT a.time, b.time, "+commas(items)+" FROM t a, t b")
+	})
+}
+
 func TestCornersOfFunctions(t *testing.T) {
 	withTables(t, map[string]string{
 		"t":     "SELECT i AS id, range(i % 2) AS l, ['5%', '5e', '5ex', '5E'][i + 1] AS s FROM range(4) _(i)",

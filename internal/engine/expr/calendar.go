@@ -204,6 +204,15 @@ func periodOf(days, months int64) int64 {
 	return period
 }
 
+// zonedYear returns the year to which DuckDB truncates a zoned time, for a period of several years. It counts those BC from 1 BC, which is the year 0.
+func zonedYear(days, months int64) int64 {
+	year, years := int64(civil(days, Date).Year()), months/12
+	if year > 0 {
+		return year / years * years
+	}
+	return 1 - (1-year)/years*years
+}
+
 func truncateTimes(e *Expr) operation {
 	unit := unitOf(e)
 	return func(out *vector, args []*vector) {
@@ -215,6 +224,8 @@ func truncateTimes(e *Expr) operation {
 			}
 			days, clock := dayAndClock(x, k)
 			switch {
+			case unit[0] > 12 && k.hasZone():
+				days, clock = daysOf(int(zonedYear(days, unit[0])), time.January, 1), 0
 			case unit[0] != 0:
 				days, clock = daysOf(0, time.Month(1+periodOf(days, unit[0])*unit[0]), 1), 0
 			case unit[1] != 0:
@@ -242,6 +253,8 @@ func timeDifferences(e *Expr) operation {
 			switch {
 			case unit[0] == 3 && !k.hasZone(): // DuckDB's quarters before the year 0 begin in other months.
 				out.ints[i] = periodOf(last, 1)/3 - periodOf(first, 1)/3
+			case unit[0] > 12 && k.hasZone():
+				out.ints[i] = (zonedYear(last, unit[0]) - zonedYear(first, unit[0])) / (unit[0] / 12)
 			case unit[0] != 0:
 				out.ints[i] = periodOf(last, unit[0]) - periodOf(first, unit[0])
 			case unit[1] != 0:
