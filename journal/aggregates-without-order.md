@@ -10,7 +10,7 @@ A row becomes a record of bytes (`expr/record.go`): the keys of the `ORDER BY`, 
 
 - The key that sorts had to be extended. It makes one value of 0 and -0, so the sign follows in a byte. The first decoder forgot that this key also moves negative floats by one, and gave -2.2499999999999996 for -2.25. The test of edge values found that at once.
 - **Sorting each list by its own values was wrong**, and was noticed before it ran. In DuckDB the nth elements of `list(a)` and `list(b)` are of one row, and users rely on that. So the binder gives all such calls of a grouping the same further keys. That costs n keys for each of n calls.
-- `first(x)` without an order is refused. DuckDB follows the file there, so any answer of ours would look right and differ. `list(x)` of a sorted subquery was refused too, and now [follows it](order-of-a-subquery.md).
+- `first(x)` without an order is refused. DuckDB follows the file there, so any answer of ours would look right and differ. Over a sorted subquery it was refused too, as was `list(x)`. Both now [follow it](order-of-a-subquery.md).
 - A group's state is sent on at 64 KiB. Holding more saves nothing, and one long row would be too large to travel.
 
 ## Variances: exact sums

@@ -33,4 +33,4 @@ Tried on 2.0.1 with one thread, over a subquery of 50 sorted rows:
 ## Where it is not worth a sort
 
 `FROM top_ten JOIN calls` would sort all of its output for an order that DuckDB does not give either, and `FROM range(100) JOIN calls LIMIT 5` could no longer stop early.
-So the order of a list does not pass an inner join. One that came with a `LIMIT` passes it only for something that picks rows or values, and so does the order of a join's right side.
+So the order of a list does not pass an inner join. One that came through a `LIMIT`, a `DISTINCT` or a union passes it only for something that picks rows or values, and so does the order of a join's right side.

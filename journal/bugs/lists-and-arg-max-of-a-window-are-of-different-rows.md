@@ -6,8 +6,8 @@
 
 **Cause.** Only a grouping gave its calls common keys for their ties.
 
-**Fix.** The calls of each window go through the same function, `aligned`.
+**Fix.** The calls of each window go through the same function, `aligned`. Before that, their ties go by the window's own order, as DuckDB's tests showed that they should.
 
 **Cost.** As in a grouping, n such calls keep n keys each.
 
-**Test.** `TestTheAggregatesOfAWindowPickTheSameRows` in `test/queries`.
+**Test.** `TestTheAggregatesOfAWindowPickTheSameRows`, `TestTheTiesOfAnAggregateGoByItsWindowsOrder` in `test/queries`.

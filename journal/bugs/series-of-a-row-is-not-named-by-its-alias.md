@@ -6,8 +6,8 @@
 
 **Cause.** Only `unnest` took its alias for its column.
 
-**Fix.** So does a series that reads the row, as in DuckDB.
+**Fix.** So does any series, as in DuckDB. Its own tests showed that for `range(4) a` too, and a few more names of columns that differed: those of `WITH` and `VALUES` in a subquery, of `.ifnull`, and of members such as `_2`.
 
-**Cost.** `SELECT *` now calls that column `c`. It can still be written `generate_series`.
+**Cost.** `SELECT *` now calls that column `c`. The same SELECT can still call it `generate_series`.
 
-**Test.** `TestAJoinAfterACommaHasItsOwnNames` in `test/queries`.
+**Test.** `TestAJoinAfterACommaHasItsOwnNames`, `TestColumnsWithoutAnAliasHaveDuckDBsNames` in `test/queries`.

@@ -119,6 +119,17 @@ func TestAJoinAfterACommaHasItsOwnNames(t *testing.T) {
 	})
 }
 
+func TestColumnsWithoutAnAliasHaveDuckDBsNames(t *testing.T) {
+	withTables(t, nil, func(j judge) {
+		for text := range strings.Lines(`SELECT *, range, a.range, e.unnest FROM range(3) a, unnest([1]) e
+			SELECT * FROM range(3) a JOIN range(2) b USING (range)
+			SELECT (WITH c AS (SELECT 1) SELECT * FROM c), (3).ifnull(5), {'_2': 1, '_a': 2, '_2a': 3, '_': 4, '__2': 5}
+			SELECT (SELECT max(k) FROM (VALUES (1), (2)) v(k)), (SELECT max(k) FROM VALUES (1), (2) v(k)), 1 IN (VALUES (1), (2))`) {
+			j.expect(t, same, text)
+		}
+	})
+}
+
 func TestWhatAListCannotAnswerIsRefused(t *testing.T) {
 	withTables(t, tagged, func(j judge) {
 		j.refuses(t, "SELECT (SELECT count(*) FROM unnest(l) a(x) JOIN unnest(l) b(y) ON t.id IN (SELECT k FROM u)) FROM t", "a subquery that reads a table")

@@ -52,6 +52,7 @@ func TestWhatPicksAmongRowsFollowsASubquerysOrder(t *testing.T) {
 	withTables(t, scored, func(j judge) {
 		j.answersInOrder(t, `SELECT DISTINCT ON (gene) gene, id FROM ranked ORDER BY gene => SELECT gene, arg_max(id, n) FROM t GROUP BY 1 ORDER BY 1
 			SELECT any_value(id), arg_max(id, id % 2), list(id) FROM ranked GROUP BY ROLLUP (gene) ORDER BY gene => SELECT arg_max(id, n), arg_max(id, (id % 2, n)), list(id ORDER BY n DESC) FROM t GROUP BY ROLLUP (gene) ORDER BY gene
+			SELECT first(id), last(id), first({'a': n}).a FROM ranked GROUP BY gene ORDER BY gene => SELECT arg_max(id, n), arg_min(id, n), max(n) FROM t GROUP BY gene ORDER BY gene
 			SELECT (SELECT id FROM ranked r WHERE r.gene = u.gene LIMIT 1) FROM u ORDER BY gene => SELECT arg_max(id, n) FROM t WHERE gene < 5 GROUP BY gene ORDER BY gene
 			SELECT (SELECT string_agg(id) FROM ranked r WHERE r.gene <= u.gene) FROM u ORDER BY gene => SELECT string_agg(id ORDER BY n DESC) FROM t JOIN u ON t.gene <= u.gene GROUP BY u.gene ORDER BY u.gene
 			SELECT row_number() OVER (), rank() OVER (), lag(id) OVER w, any_value(id) OVER w FROM ranked WINDOW w AS (PARTITION BY gene) => SELECT row_number() OVER (ORDER BY n DESC), 1, lag(id) OVER w, first(id) OVER w FROM t WINDOW w AS (PARTITION BY gene ORDER BY n DESC) ORDER BY n DESC`)
@@ -63,6 +64,12 @@ func TestTheElementsOfOneListKeepTheirOrder(t *testing.T) {
 		j.answersInOrder(t, `SELECT list(x), any_value(x), (SELECT string_agg(y) FROM unnest(['b', 'a']) v(y)) FROM unnest([3, 1, 2]) e(x) => SELECT [3, 1, 2], 3, 'b,a'
 			SELECT x, row_number() OVER () FROM unnest([3, 1, 2]) e(x) ORDER BY x => VALUES (1, 2), (2, 3), (3, 1)
 			SELECT (SELECT string_agg(DISTINCT x, '/') FROM unnest([9, gene, NULL, 9, -1]) e(x)), ARRAY(SELECT DISTINCT unnest([9, gene, 9])) FROM u WHERE gene = 2 => SELECT '9/2/-1', [9, 2]`)
+	})
+}
+
+func TestTheTiesOfAnAggregateGoByItsWindowsOrder(t *testing.T) {
+	withTables(t, tagged, func(j judge) {
+		j.answersEach(t, twoRanks, "SELECT id, arg_max(id, k) OVER w AS a, list(id ORDER BY k) OVER w AS b FROM t WINDOW w AS (ORDER BY n DESC ROWS 9 PRECEDING)")
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"lockstep/internal/engine/meaning"
 )
 
-// aggregateOf binds a call whose arguments read the columns of g, unless that is nil. It takes the rows in some order, unless it has its own.
+// aggregateOf binds a call whose arguments read the columns of g, unless that is nil. Without DISTINCT, it takes the rows in some order, as far as its own leaves that open.
 // Its value is what result makes of its column.
 func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ Call, result func(*expr.Expr) *expr.Expr) {
 	values, keys, filter := t.parts()
@@ -24,6 +24,9 @@ func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ Call
 			refuse(key.at, "ORDER BY a literal has no effect in an aggregate: name the column")
 		}
 		written.Order = append(written.Order, expr.SortKey{Value: value, Descending: item.descending, NullsFirst: item.nullsFirst})
+	}
+	if (t.text == "first" || t.text == "last") && len(keys) == 0 && t.kind == aggregateTerm && !t.call.distinct {
+		written.Order = b.orderOfFirst(t)
 	}
 	if filter != nil {
 		written.Filter = b.typed(filter, g)
@@ -45,8 +48,8 @@ func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ Call
 		if value := a.Distinguished()[0]; a.Sorts() && value != a.Args[0] {
 			c = c.withTies([]SortKey{{Value: value}})
 		}
-	} else if a.Sorts() && a.Order == nil {
-		a.Order = order
+	} else if a.Sorts() {
+		c = c.withTies(order)
 	}
 	return c, result
 }

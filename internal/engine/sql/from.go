@@ -99,7 +99,7 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 		conditions = conjuncts(b.condition(resolver{binder: b, scope: both, stage: on, unseen: env.outer, lateral: env.lateral}.resolve(s.on), nil))
 		left, right = on.ontoEither(s.at, left, right)
 	}
-	merged := map[*term]bool{}
+	merged, hidden := map[*term]bool{}, map[*term]bool{}
 	using := s.using
 	for i := earlier; s.natural && i < len(leftScope.columns); i++ {
 		if name := leftScope.columns[i].name; rightScope.candidates(name) != nil {
@@ -117,6 +117,7 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 		if l, r := leftScope.columns[i], rightScope.columns[j]; !merged[r.value] {
 			conditions = append(conditions, b.condition(operator(name.at, expr.OpEqual, l.value, r.value), nil))
 			both.columns[i], merged[r.value] = b.merge(name.at, s.kind, l, r), true
+			hidden[r.value] = columnar.SameName(r.name, name.text) // A star still has one that USING calls by its other name.
 		}
 	}
 	var join Node
@@ -140,7 +141,7 @@ func (b *binder) join(s *source, env environment) (Node, *scope) {
 		}
 		return join, &scope{tables: leftScope.tables, columns: both.columns[:n], earlier: earlier}
 	}
-	both.columns = append(both.columns[:n], slices.DeleteFunc(both.columns[n:], func(c column) bool { return merged[c.value] })...)
+	both.columns = append(both.columns[:n], slices.DeleteFunc(both.columns[n:], func(c column) bool { return hidden[c.value] })...)
 	return join, both
 }
 

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 
 	"lockstep/internal/engine/expr"
@@ -94,16 +95,12 @@ func withoutCommas(from []*source) (parts []*source) {
 // elements binds an unnest or the like in FROM.
 func (b *binder) elements(s *source, env environment) relation {
 	on := &stage{env: env}
-	written := resolver{binder: b, scope: &scope{}, stage: on, unseen: env.outer, lateral: env.lateral}.resolve(s.list)
-	list := b.typed(written, nil)
+	list := b.typed(resolver{binder: b, scope: &scope{}, stage: on, unseen: env.outer, lateral: env.lateral}.resolve(s.list), nil)
 	if list.Type.Kind == expr.Null {
 		list = call(s.at, "list_value")
 	}
 	u := &Unnest{Input: b.joinWaiting(on, b.oneRow()), Lists: []*expr.Expr{list}, Out: []*expr.Expr{b.elementOf(s.at, list)}}
-	names := []string{s.table}
-	if s.alias != "" && (s.table == "unnest" || written.reads(outerTerm)) {
-		names[0] = s.alias
-	}
+	names := []string{cmp.Or(s.alias, s.table)}
 	if s.ordinality {
 		u.Position, names = b.newColumn(positionType), append(names, "ordinality")
 	}

@@ -154,7 +154,7 @@ func (s *speller) operator(op expr.Op, t *term) {
 
 func quote(text, mark string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
 
-var plainName = lazy.Compile(`^[A-Za-z_]\w*$`)
+var plainName = lazy.Compile(`^(_|[A-Za-z]\w*|_[A-Za-z_]\w*)$`)
 
 func identifier(name string) string {
 	if key := columnar.LowerName(name); reserved[key] || suffixes[key] || otherKeywords[key] || !plainName.MatchString(name) {

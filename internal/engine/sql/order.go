@@ -15,7 +15,7 @@ import (
 type need struct {
 	// decides is set if the order picks rows or values. Otherwise it only arranges the output.
 	decides bool
-	// limits counts an ORDER BY that has a LIMIT, and lists counts the order of the elements of a single list.
+	// limits counts an ORDER BY that has a LIMIT, or that a derived Sort may have come from. lists counts the order of the elements of a single list.
 	limits, lists bool
 }
 
@@ -26,7 +26,9 @@ var toDecide, toShow = need{decides: true, limits: true, lists: true}, need{limi
 func (b *binder) orderOf(node Node, want need) []SortKey {
 	switch n := node.(type) {
 	case *Sort:
-		return slices.Clip(n.Keys)
+		if want.limits || !n.derived {
+			return slices.Clip(n.Keys)
+		}
 	case *Filter:
 		return b.orderOf(n.Input, want)
 	case *Window:
@@ -111,7 +113,7 @@ func (b *binder) inOrder(rows Node, want need) Node {
 	if _, sorts := source.(*Sort); sorts || keys == nil || hasOneRow(source) {
 		return rows
 	}
-	return &Sort{rows, keys}
+	return &Sort{Input: rows, Keys: keys}
 }
 
 // trimmed returns a node's first columns, without those that are there for its order.
@@ -125,7 +127,7 @@ func (b *binder) trimmed(node Node, width int) Node {
 // sorted applies a query's ORDER BY, given its keys, and its LIMIT.
 func (b *binder) sorted(node Node, q *query, keys []*expr.Expr) Node {
 	if q.order != nil {
-		node = &Sort{node, sortKeys(q.order, keys)}
+		node = &Sort{Input: node, Keys: sortKeys(q.order, keys)}
 	}
 	if q.limit != nil {
 		node = &Limit{Input: b.inOrder(node, toDecide), Rows: *q.limit, Offset: q.offset, Origin: b.origin(q.limit, ofLimit)}
@@ -175,6 +177,14 @@ func (b *binder) orderOfGroups(at int, g *grouping, order []SortKey) []SortKey {
 		key.Value = b.add(g, Call{Aggregate: first})
 		return key
 	})
+}
+
+// orderOfFirst returns that of a first or a last which has none of its own, or nil. Unlike the other aggregates, they are refused without one.
+func (b *binder) orderOfFirst(t *term) []SortKey {
+	if b.peeking { // Only its type matters, and its rows may not be bound yet.
+		return []SortKey{{Value: number(0)}}
+	}
+	return b.orderOf(t.block.input, toDecide)
 }
 
 // follow has those calls that depend on the order of some rows take them in it, as far as their own keys leave that open.

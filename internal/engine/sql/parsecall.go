@@ -61,6 +61,9 @@ func (p *parser) method(first *term) *term {
 	}
 	rest := parenthesized(p, p.arguments)
 	t := function(name.at, name.key, append([]*term{first}, rest...)...)
+	if name.key == "ifnull" && len(rest) == 1 { // DuckDB names its column so.
+		t.text = "coalesce"
+	}
 	if first.kind == nameTerm {
 		return t.spelledAs(first, ".", identifier(name.key), "(", rest, ")")
 	}

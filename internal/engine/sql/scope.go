@@ -93,7 +93,12 @@ func (s *scope) find(at int, path []string) (_ *column, members []string) {
 		}
 	}
 	if i := s.place(at, path[0]); i >= 0 {
-		return &s.columns[i], path[1:]
+		c := s.columns[i]
+		if c.also != "" && !columnar.SameName(c.name, path[0]) { // A result's column is called as it was written.
+			c.value = new(*c.value)
+			c.value.text = c.also
+		}
+		return &c, path[1:]
 	}
 	return nil, nil
 }

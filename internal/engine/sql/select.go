@@ -330,7 +330,7 @@ func (k *block) distinct(q *query, all *Project) Node {
 	if chosen.Input = g.over(all.Input); order == nil {
 		return chosen
 	}
-	return &Sort{chosen, order}
+	return &Sort{Input: chosen, Keys: order, derived: true}
 }
 
 // sortKeys returns expressions of the columns of all. A key that is not selected may be added to those.

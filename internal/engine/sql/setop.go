@@ -49,7 +49,7 @@ func (b *binder) combine(q *query, env environment) relation {
 	if q.operator != unionAll {
 		node = b.asSet(q.at, operator, keepsCopies, all, len(names))
 	} else if order != nil {
-		node = &Sort{all, order}
+		node = &Sort{Input: all, Keys: order, derived: true}
 	}
 	keys, places := make([]*expr.Expr, len(q.order)), placesOf(names)
 	for i, item := range q.order {

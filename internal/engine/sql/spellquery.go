@@ -29,7 +29,7 @@ func (s *speller) query(q *query) {
 		s.columnNames(" (", w.columns)
 		s.write(" AS (", w.query, ")")
 	}
-	if q.with != nil && q.parts != nil {
+	if q.with != nil {
 		s.write(" ")
 	}
 	for i, part := range q.parts {
@@ -106,11 +106,15 @@ func (s *speller) source(from *source) {
 		s.write("unnest(", from.list, ")", map[bool]string{true: " WITH ORDINALITY"}[from.ordinality])
 	case from.list != nil:
 		s.write(from.list, map[bool]string{true: " WITH ORDINALITY"}[from.ordinality])
+	case from.rows != nil && from.alias != "":
+		s.write("(SELECT * FROM ")
+		s.source(&source{rows: from.rows})
+		s.write(")")
 	case from.rows != nil:
 		for i, row := range from.rows {
 			s.write(before(i, "(VALUES (", ", ("), row, ")")
 		}
-		s.write(")")
+		s.write(") AS valueslist")
 	default:
 		s.write(identifier(from.table))
 	}

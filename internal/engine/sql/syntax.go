@@ -149,7 +149,7 @@ type term struct {
 	// These are set once its names are resolved.
 	value        *expr.Expr
 	subquery     *subquery
-	block        *block // of an unnest or a window
+	block        *block // of an unnest, an aggregate or a window
 	shape        int    // the same for equal terms
 	hasColumn    bool   // outside of aggregates
 	hasAlias     bool

@@ -107,6 +107,8 @@ type Distinct struct{ Input Node }
 type Sort struct {
 	Input Node
 	Keys  []SortKey
+
+	derived bool // it is not in the text, and keeps the order of a DISTINCT's input or of a union's parts
 }
 
 // A SortKey is one expression of an ORDER BY.

@@ -196,11 +196,7 @@ func (w windowed) shifted(args []*term) *expr.Expr {
 func (w windowed) aggregate() *expr.Expr {
 	t, frame := *w.t, w.frame()
 	t.args = t.args[:t.window.operands]
-	var order []expr.SortKey
-	if !t.call.distinct {
-		order = w.over.Order
-	}
-	c, result := w.aggregateOf(&t, w.g, order)
+	c, result := w.aggregateOf(&t, w.g, w.over.Order)
 	a := c.Aggregate
 	if t.call.distinct { // It takes the first row that has each value.
 		if frame[0].Unit != expr.Unbounded || frame[1].Unit == expr.Rows || t.window.exclude != "" {
