@@ -100,6 +100,50 @@ func TestManyFilesAreOneTable(t *testing.T) {
 	}
 }
 
+func TestNoFileIsLeftOutOrCountedTwiceByItsName(t *testing.T) {
+	const row, object = "k\n1\n", `{"k": 1}` + "\n"
+	for _, c := range []struct {
+		table string
+		files map[string]string
+		words string // or else it has two rows
+	}{
+		{"d/night*.txt*", map[string]string{"night1.txt.gz": row, "night2.txt": row}, ""},
+		{"d", map[string]string{"night1.json.gz": object, "night2.json": object, "README.json": "about it"}, ""},
+		{"d#format=csv", map[string]string{"a": row, "b.dat": row, "README.md": "about\nit\n"}, ""},
+		{"d", map[string]string{"part-00000.json": object, "part-00001.json": object, "_SUCCESS": ""}, ""},
+		{"d/*.csv", map[string]string{"part-00000.csv": "", "part-00001.csv": "1\n1\n", "_SUCCESS": ""}, ""},
+		{"d", map[string]string{"a.csv.gz": row, "a.csv.bgz": row}, "compressed copy"},
+		{"d", map[string]string{"a.CSV": row, "a.CSV.GZ": row}, "compressed copy"},
+		{"d", map[string]string{"a.csv": row, "b.csv.lzo": row}, "is not in the format"},
+		{"d", map[string]string{"a.json": object}, "#format=jsonl"},
+	} {
+		t.Run(c.table, func(t *testing.T) {
+			p := newPlace(t, false)
+			for name, text := range c.files {
+				data := []byte(text)
+				if strings.HasSuffix(strings.ToLower(name), "gz") {
+					data = texttest.Bgzip(99, data)
+				}
+				p.write("d/"+name, data)
+			}
+			if query := []string{"sql", "--table", "t=" + p.url(c.table), "--workers", "1", "SELECT * FROM t"}; c.words == "" {
+				p.gives("SELECT 1::BIGINT FROM range(2)", query...)
+			} else {
+				p.fails(c.words, query...)
+			}
+		})
+	}
+}
+
+func TestALimitGivesNoRowsOfADamagedGzipFile(t *testing.T) {
+	p := newPlace(t, false)
+	p.export("t.csv", "SELECT i, md5(i::VARCHAR) AS hash FROM range(200000) t(i)", "FORMAT csv")
+	packed := texttest.Gzip(1<<16, p.read("t.csv"))
+	packed[len(packed)-8]++ // Its checksum is now that of other text.
+	p.write("t.csv.gz", packed)
+	p.fails("it is damaged", "sql", "--table", "t="+p.url("t.csv.gz"), "--workers", "2", "SELECT * FROM t LIMIT 5")
+}
+
 func TestBadInputFailsTheJobWithItsPlace(t *testing.T) {
 	p := newPlace(t, false)
 	rows := strings.Repeat("1,2\n", 150_000)

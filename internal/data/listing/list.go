@@ -97,7 +97,7 @@ func (f File) IsTiny() bool { return f.Size <= SmallFile && f.Section == nil && 
 // IsSmall reports whether a file is best fetched whole, in one request, whatever is wanted of it.
 func (f File) IsSmall() bool { return f.IsTiny() && strings.HasPrefix(f.URL, "s3://") }
 
-// Skipped is a file that is no part of a table, or a directory of such files.
+// Skipped is a file that is no part of a table, or a directory of such files. With no Files, it is the first lines of a file of text.
 type Skipped struct {
 	URL    string `json:"url"`
 	Files  int    `json:"files"`
@@ -322,7 +322,7 @@ func (f *Finder) find(ctx context.Context, url string) (*Listing, error) {
 }
 
 func noFiles(table string) error {
-	return fmt.Errorf("%s does not exist or holds no Parquet files, and none that is named like a table of text", table)
+	return fmt.Errorf("%s does not exist or holds no Parquet files, and none that is named like a table of text. If its files are text, add #format=csv, #format=jsonl or the like to its name", table)
 }
 
 // findFile returns nil unless url names one file.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -41,14 +42,8 @@ func (l *Listing) chooseText(ctx context.Context, options []string) (err error) 
 	if l.Text, err = text.ParseOptions(strings.Join(options, "")); err != nil {
 		return fmt.Errorf("in %s, %w", l.Source, err)
 	}
-	// In a directory, a .txt or a .json is more often a note than a table.
-	isNote := func(f File) bool {
-		return l.Text.Format == "" && !f.named && note.MatchString(f.URL)
-	}
+	isNote := l.notes()
 	first := slices.IndexFunc(l.Files, func(f File) bool { return l.FormatOf(f) != "" && !isNote(f) })
-	if first < 0 && (l.Text.Given || slices.ContainsFunc(l.searches, func(at searchPath) bool { return note.MatchString(at.glob) })) {
-		first, isNote = slices.IndexFunc(l.Files, isNote), func(File) bool { return false }
-	}
 	isText := first >= 0 && l.Source.Declared() == "" && len(l.deleted) == 0
 	if isText {
 		isText, err = l.lacksParquet(ctx, l.Files[first])
@@ -61,6 +56,34 @@ func (l *Listing) chooseText(ctx context.Context, options []string) (err error) 
 		return err
 	}
 	return l.keepText(l.Files[first], isNote)
+}
+
+// notes returns what tells the files that lie beside a table from its own. A file that was named is never one.
+// In a directory, a .txt or a .json is more often a note than a table, unless something shows that the table's files have that suffix.
+func (l *Listing) notes() func(File) bool {
+	isDocument := func(f File) bool { return !f.named && document.MatchString(path.Base(f.URL)) }
+	isDoubtful := func(n text.Name) bool { return (n.Suffix == "txt" || n.Suffix == "json") && n.Packing == "" }
+	rest := slices.DeleteFunc(slices.Clone(l.Files), isDocument)
+	ofTable, hasOthers := map[string]bool{}, false
+	for _, f := range rest {
+		n := text.ParseName(f.URL)
+		if text.FormatOf(f.URL) != "" && !isDoubtful(n) || isDoubtful(n) && (f.named || sparkPart.MatchString(path.Base(f.URL))) {
+			ofTable[n.Suffix], hasOthers = true, true
+		}
+	}
+	for _, at := range l.searches {
+		for _, suffix := range []string{"txt", "json"} {
+			ofTable[suffix] = ofTable[suffix] || strings.Contains(strings.ToLower(path.Ext(at.glob)), suffix)
+		}
+	}
+	if len(rest) == 0 && (l.Text.Given || ofTable["txt"] || ofTable["json"]) { // Only these can be meant.
+		return func(File) bool { return false }
+	}
+	return func(f File) bool {
+		n := text.ParseName(f.URL)
+		isAskedFor := l.Text.Given && !hasOthers || n.Format().Mixes(l.Text.Format)
+		return isDocument(f) || isDoubtful(n) && !f.named && !ofTable[n.Suffix] && !isAskedFor
+	}
 }
 
 // lacksParquet reports whether neither a file that is named like text, nor any of the others, is Parquet. Of very many others it opens only some.
@@ -79,10 +102,10 @@ func (l *Listing) lacksParquet(ctx context.Context, named File) (bool, error) {
 }
 
 var (
-	note = re(`(?i)\.(txt|json)$`)
-	// companion matches the files that tools keep beside text, and packed matches text that is compressed in a way that cannot be read.
+	// document matches the names of files that are for people, and companion those that tools keep beside text.
+	document  = re(`(?i)\.(md|rst|html?|pdf|docx?|png|svg|jpe?g)$|^(readme|licen[cs]e|changelog|md5sums?|sha\d+sums?)(\.txt|\.json)?$`)
 	companion = re(`(?i)\.(tbi|csi|gzi|idx|md5|sha\d+|crc)$`)
-	packed    = re(`(?i)\.(zst|zstd|bz2|xz|lz4|zip|snappy)$`)
+	sparkPart = re(`^part-\d+`)
 )
 
 // keepText leaves the files that are in the format of one. It refuses another that may have rows of the table.
@@ -90,34 +113,71 @@ func (l *Listing) keepText(like File, isNote func(File) bool) error {
 	var files []File
 	var skipped []Skipped
 	for _, f := range l.Files {
-		format, stem := l.FormatOf(f), strings.TrimSuffix(f.URL, path.Ext(f.URL))
+		format, name := l.FormatOf(f), text.ParseName(f.URL)
 		switch {
-		case companion.MatchString(f.URL) && !f.named:
+		case companion.MatchString(f.URL) && !f.named, isNote(f):
 			skipped = append(skipped, Skipped{f.URL, 1, NotText})
-		case !f.named && temporaryName.MatchString(f.URL) && text.FormatOf(stem) != "":
+		case !f.named && temporaryName.MatchString(f.URL) && text.FormatOf(name.Stem) != "":
 			return leftOver(f)
-		case format.Mixes(l.FormatOf(like)) && !isNote(f):
+		case format.Mixes(l.FormatOf(like)):
 			files = append(files, f)
-		case f.named, format != "" && !isNote(f), packed.MatchString(f.URL) && text.FormatOf(stem) != "", strings.HasSuffix(f.URL, ".bcf"):
+		case f.named, format != "", name.Format() != "", name.Suffix == "bcf":
 			return fmt.Errorf("%s is not in the format of %s, and one table has one: choose its files by a glob or in an @FILE", f.URL, like.URL)
 		default:
 			skipped = append(skipped, Skipped{f.URL, 1, NotText})
 		}
 	}
 	l.Files, l.Skipped = files, append(skipped, l.Skipped...)
-	return checkUnpacked(files)
+	return cmp.Or(checkUnpacked(files), checkSameEverywhere(files))
 }
 
-// checkUnpacked refuses a file that was found beside its compressed copy.
+// checkUnpacked refuses a file that was found beside itself in another packing.
 func checkUnpacked(files []File) error {
+	seen := map[text.Name]File{}
 	for _, f := range files {
-		ext := path.Ext(f.URL)
-		at, found := slices.BinarySearchFunc(files, strings.TrimSuffix(f.URL, ext), func(f File, url string) int { return cmp.Compare(f.URL, url) })
-		if found && strings.HasSuffix(ext, "gz") && !f.named {
-			return fmt.Errorf("%s is named like a compressed copy of %s, and would double those rows: remove one, or choose the files by a glob or in an @FILE", f.URL, files[at].URL)
+		name := text.ParseName(f.URL)
+		packing := name.Packing
+		name.Packing = ""
+		if other, is := seen[name]; is && !(f.named && other.named) && packing != text.ParseName(other.URL).Packing {
+			return fmt.Errorf("%s is named like a compressed copy of %s, and would double those rows: remove one, or choose the files by a glob or in an @FILE", f.URL, other.URL)
+		}
+		seen[name] = f
+	}
+	return nil
+}
+
+// checkSameEverywhere refuses a name that means another file in each process, such as /dev/stdin. Any text that is there could pass for the table.
+func checkSameEverywhere(files []File) error {
+	passed := map[string]bool{}
+	for _, f := range files {
+		if path.IsAbs(f.URL) && isOfProcess(f.URL, passed) {
+			return fmt.Errorf("%s means another file in each process, so the workers cannot read it: give the file's own name, or save the text to one", f.URL)
 		}
 	}
 	return nil
+}
+
+// isOfProcess reports whether the way to a local file leads through a process's own directory. It passes no name twice.
+func isOfProcess(name string, passed map[string]bool) bool {
+	for ; name != "/" && !passed[name]; name = path.Dir(name) {
+		if passed[name] = true; slices.Contains([]string{"/proc/self", "/proc/thread-self", "/dev/fd", "/dev/stdin"}, name) {
+			return true
+		}
+		target, err := os.Readlink(name)
+		if err == nil && !path.IsAbs(target) {
+			target = path.Join(canonical(path.Dir(name)), target)
+		}
+		if err == nil && isOfProcess(path.Join("/", target), passed) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsFinished reports whether a file lies beside a _SUCCESS, as Spark's do.
+func (s *Stores) IsFinished(ctx context.Context, f File) bool {
+	mark, _ := s.stat(ctx, f.URL[:strings.LastIndex(f.URL, "/")]+"/_SUCCESS") // Without it, the file is refused.
+	return mark != nil
 }
 
 // blankFooter stands for the footer that a text file lacks. It claims nothing, but that there may be rows.

@@ -25,7 +25,7 @@ func (t *Table) inspectText(ctx context.Context, l *listing.Listing, checked lis
 		if stored[i], err = t.stored(ctx, f); err != nil {
 			return err
 		}
-		formats[i] = l.FormatOf(f)
+		formats[i], stored[i].IsFinished = l.FormatOf(f), func() bool { return t.stores.IsFinished(ctx, f) }
 	}
 	options.Declared = map[string]string{}
 	for _, spec := range l.Declaration.Typed {
@@ -55,6 +55,9 @@ func (t *Table) inspectText(ctx context.Context, l *listing.Listing, checked lis
 	for i, f := range files {
 		f.Text = t.text.Files[i].Layout
 		t.add(DataFile{f, groupsOf(f, t.text.Files[i].RowText, rowBytes), checked.Footers[i]})
+		if lines := t.text.Files[i].LeftOut(); lines > 0 {
+			t.Skipped = append(t.Skipped, listing.Skipped{URL: f.URL, Reason: fmt.Sprintf("the title or comments above its table, up to line %d", lines)})
+		}
 	}
 	return nil
 }
@@ -126,13 +129,14 @@ func (p partitionBounds) Bounds(field int) []columnar.Bounds {
 }
 
 // keepFirstText is KeepFirst. It can go only by the rows that Inspect has seen.
+// A gzip file is kept whole or not at all, since only its end shows whether its first rows are damaged.
 func (t *Table) keepFirstText(rows int64) {
 	for i, f := range t.Files {
 		t.Files[i].Groups = nil
 		sure, end := t.text.Files[i].Sure, f.Text.Positions
 		if rows <= 0 {
 			end = 0
-		} else if at := slices.IndexFunc(sure, func(p text.Prefix) bool { return p.Rows >= rows }); at >= 0 {
+		} else if at := slices.IndexFunc(sure, func(p text.Prefix) bool { return p.Rows >= rows }); at >= 0 && !f.Text.Sequential() {
 			end = sure[at].Positions
 		}
 		if len(sure) > 0 && len(f.Groups) > 0 {

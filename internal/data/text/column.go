@@ -37,30 +37,38 @@ func columnsOf(schema *columnar.Schema, leaves []int, l *Layout) (fields []*colu
 	for place, leaf := range leaves {
 		places[&schema.Leaves[leaf]] = place
 	}
-	var build func(t columnar.Type, path string, def, rep uint8) *column
-	build = func(t columnar.Type, path string, def, rep uint8) *column {
-		c := &column{name: t.Name, path: path, form: t.Form, def: def + uint8(mem.Bit(t.Nullable)), rep: rep, leaf: t.Leaf}
+	var build func(t columnar.Type, at memberPath, def, rep uint8) *column
+	build = func(t columnar.Type, at memberPath, def, rep uint8) *column {
+		c := &column{name: t.Name, path: at.String(), form: t.Form, def: def + uint8(mem.Bit(t.Nullable)), rep: rep, leaf: t.Leaf}
 		if place, wanted := places[t.Leaf]; wanted {
-			if c.reading = l.Readings[path]; l.Format == VCF { // Its header states every type.
+			if c.reading = l.readingOf(at); l.Format == VCF { // Its header states every type.
 				c.reading |= stated
 			}
 			c.place, c.leaves, c.scalar = place, []*column{c}, scalarOf(t.Leaf, c.reading)
 		}
 		for _, child := range t.Children {
 			if t.Form == columnar.Struct {
-				c.children = append(c.children, build(child, path+"."+child.Name, c.def, rep))
+				c.children = append(c.children, build(child, at.with(child.Name), c.def, rep))
 			} else {
 				c.rep = rep + 1
-				c.children = append(c.children, build(child, path, c.def+1, c.rep))
+				c.children = append(c.children, build(child, at, c.def+1, c.rep))
 			}
 			c.leaves = append(c.leaves, c.children[len(c.children)-1].leaves...)
 		}
 		return c
 	}
 	for _, t := range schema.Types() {
-		fields = append(fields, build(t, t.Name, 0, 0))
+		fields = append(fields, build(t, memberPath{t.Name}, 0, 0))
 	}
 	return fields
+}
+
+// readingOf also finds one that is stored by the spelling of its path, as in the plan of an unfinished job of an earlier release.
+func (l *Layout) readingOf(at memberPath) Reading {
+	if r, has := l.Readings[at.key()]; has {
+		return r
+	}
+	return l.Readings[at.String()]
 }
 
 func leavesOf(columns []*column) (leaves []*column) {
@@ -141,6 +149,9 @@ func (c *column) add(value []byte, rep uint8) error {
 
 // misfit is the error for a value that its type cannot hold.
 func (c *column) misfit(value []byte) error {
+	if string(value) == dumpNull {
+		return fmt.Errorf("column %q has the value %s, which does not fit its type, %s. If that is a NULL, %s", c.path, value, typeOf(c.leaf), advise("null=%%5CN"))
+	}
 	wider := "string"
 	if _, isNumber := parseFloat(value, false); isNumber && c.leaf.Kind == columnar.Int {
 		wider = "double"

@@ -36,7 +36,8 @@ type cutter struct {
 	passesOver func(*cutter, []byte) bool
 	section    section
 	// passed has, if it is not nil, how far the unpacker had reached with each length of the text.
-	passed []progress
+	passed    []progress
+	*findings // nil unless it is for Inspect
 }
 
 type progress struct{ text, stored int64 }
@@ -62,6 +63,9 @@ func (c *cutter) hold(n int) (err error) {
 		c.text, place, err = c.in.more(c.text, c.step, c.span.to)
 		if c.ended = errors.Is(err, ErrEnd); err != nil && !c.ended {
 			return err
+		}
+		if c.Format == GFF3 {
+			c.text = withoutLongSequence(c.text, before)
 		}
 		if c.step = min(2*c.step, lastStep); place >= c.span.to && c.stop == unseen && !c.ended {
 			c.stop, c.step = before, firstStep
@@ -104,12 +108,14 @@ func (c *cutter) line(from int) (_ extent, next int, _ error) {
 	end, err := c.lineEnd(from, from)
 	if err == nil && from == len(c.text) {
 		err = ErrEnd
+	} else if err == nil && end == len(c.text) {
+		err = c.checkLastLine(from)
 	}
 	return c.trimmed(from, end), min(end+1, len(c.text)), err
 }
 
 func (c *cutter) trimmed(from, end int) extent {
-	for end > from && c.text[end-1] == '\r' {
+	for end > from && (c.text[end-1] == '\r' || c.text[end-1] == '\n') {
 		end--
 	}
 	return extent{int32(from), int32(max(end, from))}
@@ -198,6 +204,9 @@ func (c *cutter) next(bytes, rows int) (*Chunk, error) {
 	if *chunk.rows = found; c.at == first {
 		return nil, ErrEnd
 	}
+	if err := c.checkZeros(first, c.at); err != nil {
+		return nil, err
+	}
 	chunk.text, chunk.dropped = c.text, c.dropped
 	c.drop(min(c.at, c.stop), bytes)
 	return chunk, nil
@@ -256,6 +265,9 @@ func (f *File) explain(ctx context.Context, from, dropped int64, err error) erro
 	if !is {
 		return err
 	}
+	if damage := f.findDamage(ctx); damage != nil {
+		return damage
+	}
 	offset := dropped + int64(flawed.at)
 	place := fmt.Sprintf("byte %d", from+offset)
 	if line := f.lineAt(ctx, from, offset); line > 0 {
@@ -266,16 +278,18 @@ func (f *File) explain(ctx context.Context, from, dropped int64, err error) erro
 	return &Error{f.URL, place, flawed.cause}
 }
 
+// So much of a file is read for the sake of a message: a few seconds' worth.
+const mostStoredForMessage, mostTextForMessage = 128 << 20, 1 << 30
+
 // lineAt counts the lines up to such a place. It returns 0 if that would take long.
 func (f *File) lineAt(ctx context.Context, from, offset int64) int64 {
-	const mostStored, mostText = 128 << 20, 1 << 30
-	if from > mostStored || offset > mostText {
+	if from > mostStoredForMessage || offset > mostTextForMessage {
 		return 0
 	}
 	in := f.open(ctx, span{to: from, window: 4 * lastStep})
 	defer in.close()
 	var text []byte
-	for line, all := int64(1), 0; all < mostText; all += len(text) {
+	for line, all := int64(1), 0; all < mostTextForMessage; all += len(text) {
 		var place int64
 		var err error
 		if text, place, err = in.more(text[:0], lastStep, from); err != nil && !errors.Is(err, ErrEnd) {

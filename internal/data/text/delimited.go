@@ -152,10 +152,15 @@ func (s *Syntax) split(cells []extent, text []byte, row extent, quoted bool) (_ 
 	}
 	n, last := len(cells)-first, len(cells)-1
 	switch {
-	case err != nil || n == s.Width:
+	case err != nil:
 		return cells, err
-	case n == s.Width+1 && cells[last].from == row.to:
-		return cells[:last], nil
+	case n == s.Width, n == s.Width+1 && cells[last].from == row.to:
+		if cells = cells[:first+s.Width]; s.isDump() {
+			s.undoEscapes(cells[first:], text)
+		}
+		return cells, nil
+	case s.mayEscapeQuote(row.of(text)):
+		return cells, flawAt(row.from, "the row does not have the %d cells of the others. %w", s.Width, errEscapedQuote)
 	case n > s.Width:
 		return cells, flawAt(row.from, "the row has more cells than the %d of the others: %q", s.Width, brief(row.of(text)))
 	case text[row.from] == '#' && s.Comment == "":

@@ -76,6 +76,20 @@ func TestCellsBecomeValues(t *testing.T) {
 	})
 }
 
+func TestAValueIsANumberOnlyIfItIsSpeltAsOne(t *testing.T) {
+	check(t, []example{
+		{"t.csv", "a,b,c,d\n1_12345,1e-400,0e-400,1_0.5\n", "a:string b:string c:double d:string / 1_12345|1e-400|0|1_0.5"},
+		{"t.csv#types=a:double", "a\n1_0\n", `error: column "a" has the value "1_0"`},
+		{"t.csv#types=a:float", "a\n1_0\n", `error: column "a" has the value "1_0"`},
+		{"t.csv#types=a:double", "a\n1e-400\n-Infinity\n", "a:double / 0 / -Inf"},
+		{"t.vcf", vcf("", "", "1 5 . A . 1_0 . ."), `error: column "qual" has the value "1_0"`},
+	})
+}
+
+func TestNamesAreLaidOverTheHeaders(t *testing.T) {
+	check(t, []example{{"t.csv#names=s", "id,age,kg\na,31,70\n\fid,kg,age\nb,80,42\n", "s:string age:int64 kg:int64 / a|31|70 / b|42|80"}})
+}
+
 func TestBadInputNamesItsPlace(t *testing.T) {
 	rows := "a,b\n" + strings.Repeat("1,2.5\n", 100_000)
 	late := func(row string) string { return rows + row + strings.Repeat(rows[4:], 3) }

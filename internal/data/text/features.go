@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"unicode"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/lazy"
@@ -49,7 +50,17 @@ func beginFeatures(c *cutter, l *Layout, o *Options) (observer, error) {
 	return &featureObserver{l}, nil
 }
 
-// beginBED finds the delimiter and the width in the first row. That is a header if neither of its positions has a digit.
+// isName reports whether a cell could name a column of positions.
+func isName(cell []byte) bool {
+	return bytes.ContainsFunc(cell, unicode.IsLetter) && cell[0]-'0' > 9 && !isWord(cell, placeholders...) && !isNumber(cell)
+}
+
+func isNumber(cell []byte) bool {
+	_, is := parseFloat(cell, true)
+	return is
+}
+
+// beginBED finds the delimiter and the width in the first row. That is a header if its positions are two different names.
 func (c *cutter) beginBED() error {
 	c.Width = leastBEDCells
 	for at := c.at; ; {
@@ -69,7 +80,8 @@ func (c *cutter) beginBED() error {
 		if len(cells) < leastBEDCells {
 			return flawAt(row.from, "the row has %d cells, and BED has at least %d: %q", len(cells), leastBEDCells, brief(row.of(c.text)))
 		}
-		if c.Width = len(cells); !bytes.ContainsAny(c.text[cells[1].from:cells[2].to], "0123456789.") {
+		start, end := cells[1].of(c.text), cells[2].of(c.text)
+		if c.Width = len(cells); isName(start) && isName(end) && !bytes.Equal(start, end) {
 			c.at, c.Header = next, int64(next)
 		}
 		return nil
@@ -82,8 +94,10 @@ func isBlank(line []byte) bool {
 
 // isBrowserLine reports whether a line is for a genome browser.
 func isBrowserLine(_ *cutter, line []byte) bool {
-	return isBlank(line) || bytes.HasPrefix(line, []byte("track ")) || bytes.HasPrefix(line, []byte("browser ")) || string(line) == "track"
+	return isBlank(line) || (line[0] == 't' || line[0] == 'b') && browserLine().Match(line)
 }
+
+var browserLine = lazy.Compile(`^(track|browser) |^track$|^track\t\w+=|^browser\t(position|hide|dense|pack|squish|full)\b`)
 
 // A section is the part of a GFF3 file that a reader is in. Sequences may follow the features.
 type section uint8
@@ -97,6 +111,24 @@ const (
 
 func isSequence(line []byte) bool {
 	return !slices.ContainsFunc(line, func(b byte) bool { return (b|0x20)-'a' >= 26 && b != '*' && b != '-' && b != ' ' })
+}
+
+// withoutLongSequence takes back what some text has gained from an offset on, if that only lengthens a long line of a sequence.
+// No row needs it, and a chromosome on one line would not fit in memory.
+func withoutLongSequence(text []byte, gained int) []byte {
+	const kept = 64 << 10 // No feature begins with so many letters.
+	if gained < kept || !isSequence(text[gained-kept:]) {
+		return text
+	}
+	if line := text[bytes.LastIndexAny(text[:gained], "\r\n")+1 : gained]; !isSequence(line) {
+		return text
+	}
+	return text[:gained]
+}
+
+// hasOnlySequencesLeft reports whether a sample has passed a GFF3 file's features, and enough text to estimate from.
+func (c *cutter) hasOnlySequencesLeft() bool {
+	return c.section == sequenceSection && !c.ended && c.at > windowBytes
 }
 
 // isNoFeature must be asked about each line of a GFF3 file in order.
@@ -225,7 +257,7 @@ func (a *attributes) add(c *column, cell []byte, format Format) (err error) {
 	return nil
 }
 
-// nextInGTF reads key "value" or key value.
+// nextInGTF reads key value, or key "value", which further quoted values may follow.
 func nextInGTF(cell []byte) (key, value, rest []byte, _ error) {
 	end := 0
 	for end < len(cell) && cell[end] != ' ' && cell[end] != ';' {
@@ -242,11 +274,23 @@ func nextInGTF(cell []byte) (key, value, rest []byte, _ error) {
 		return key, trimSpaces(value), rest, nil
 	}
 	value, rest, isClosed := bytes.Cut(rest[1:], []byte{'"'})
-	if !isClosed || len(rest) > 0 && rest[0] != ';' && rest[0] != ' ' {
+	for isClosed && len(rest) > 0 && rest[0] != ';' {
+		further := bytes.TrimLeft(rest, " ,")
+		if len(further) == len(rest) || !bytes.HasPrefix(further, []byte{'"'}) {
+			isClosed = afterGTFValue().Match(rest)
+			break
+		}
+		further, rest, isClosed = bytes.Cut(further[1:], []byte{'"'})
+		value = slices.Concat(value, []byte{','}, further)
+	}
+	if !isClosed {
 		return nil, nil, nil, fmt.Errorf("the quotes of the attribute %q do not pair", brief(key))
 	}
 	return key, value, rest, nil
 }
+
+// afterGTFValue matches what may follow a quoted value: its end, a comment, or another quoted attribute that lacks the semicolon before it.
+var afterGTFValue = lazy.Compile(`^ +($|[;#]|\w+ +"[^";]*"($|[; ]))`)
 
 // nextInGFF3 reads key=value.
 func nextInGFF3(cell []byte) (key, value, rest []byte, err error) {

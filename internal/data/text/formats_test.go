@@ -41,9 +41,8 @@ func TestAVCFRecordIsOneRow(t *testing.T) {
 
 		{"t.vcf", vcf("", "", sites+"X=1"), "error: line 3: the header does not declare the type of info.X: declare it, or add #types=info.X:string"},
 		{"t.vcf", vcf("", " FORMAT a", sites+". X 1"), "error: line 3: the header does not declare the type of genotypes.X"},
-		{"t.vcf", vcf("INFO/N/1/Whole", ""), `error: line 2: N has the type "Whole"`},
 		{"t.vcf", vcf("INFO/N/1/Integer", "", sites+"N=1.5"), `error: line 4: column "info.N" has the value "1.5"`},
-		{"t.vcf", vcf("INFO/N/1/Integer", "", sites+"N=1;N=2"), "error: line 4: INFO has two values for N"},
+		{"t.vcf", vcf("INFO/N/1/Integer", "", sites+"N=1;N=2"), "error: line 4: INFO has several values for N: add #types=info.N:int64[]"},
 		{"t.vcf", vcf("", " FORMAT a", sites+". DP 3000000000"), "error: add #types=genotypes.DP:int64"},
 		{"t.vcf", vcf("", " FORMAT a b", sites+". GT 1"), "error: line 3: the record has 10 cells, and the header 11"},
 		{"t.vcf", vcf("", " FORMAT a", sites+". GT 1:2"), "error: line 3: a sample has more values"},
@@ -51,6 +50,19 @@ func TestAVCFRecordIsOneRow(t *testing.T) {
 		{"t.vcf", vcf("INFO/N/1/Integer", "") + "\f" + vcf("INFO/N/0/Flag", ""), "error: info.N is declared both as a flag and as a value"},
 		{"t.vcf", tabs(sites + ".\n"), "error: line 1: the header has no line that begins with #CHROM"},
 		{"t.vcf#skip=1", vcf("", ""), `error: the format vcf has no option "skip"`},
+	})
+}
+
+func TestAVCFThatHtslibReadsIsRead(t *testing.T) {
+	const sites, row = "1 5 . A . . . ", " / 1|5|~|A|~~~|~|~~~|"
+	const noSamples = " genotypes[].sample:string" + row
+	check(t, []example{
+		{"t.vcf", vcf("INFO/N/1/float", "", sites+"N=1.5"), vcfTypes + "info.N:string" + noSamples + "1.5|~~~"},
+		{"t.vcf", vcf("INFO/N/1/Integer", "", sites+"N=1 "), vcfTypes + "info.N:int64" + noSamples + "1|~~~"},
+		{"t.vcf", vcf("", " FORMAT a", sites+". DP 7 "), vcfTypes + "info:which has only NULL genotypes[].sample:string genotypes[].DP:int32" + row + "~|a|7"},
+		{"t.vcf", vcf("INFO/G/./String INFO/S/1/String", "", sites+"G=a;S=x;G=a;S=y;G=b"), vcfTypes + "info.G[]:string info.S:string" + noSamples + "a;a;b|x,y|~~~"},
+		{"t.vcf#types=info.N:int64[]", vcf("INFO/N/1/Integer", "", sites+"N=1;N=2"), vcfTypes + "info.N[]:int64" + noSamples + "1;2|~~~"},
+		{"t.vcf", vcf("INFO/G/./String INFO/H/./String", "", sites+"G"), vcfTypes + "info.G[]:string info.H[]:string" + noSamples + "~~|~~~|~~~"},
 	})
 }
 
@@ -94,6 +106,56 @@ func TestFeaturesHaveTheColumnsOfTheirSpecifications(t *testing.T) {
 			gff3 + " / c>1|~|CDS|1|9|~|-|2|ID;Parent;Note|a;b%2;p,q;5% é"},
 		{"t.gff3", tabs("c . CDS 1 9 . - 2 .\nchrX\n"), "error: line 2: the row has 1 of 9 cells"},
 	})
+}
+
+func TestOnlyTwoNamesMakeAHeaderOfBED(t *testing.T) {
+	check(t, []example{
+		{"t.bed", tabs("1   a\n1 5 9 b\n"), bed3 + " name:string / 1|~|~|a / 1|5|9|b"},
+		{"t.bed", tabs("1 NA NA\n1 5 9\n"), `error: line 1: column "chromStart" has the value "NA"`},
+		{"t.bed", tabs("1 unplaced unplaced\n1 5 9\n"), `error: line 1: column "chromStart"`},
+		{"t.bed", tabs("chr start_hg38 end_hg38\n1 5 9\n"), bed3 + " / 1|5|9"},
+		{"t.bed", tabs("track name=a\ntrack 5 1e+05\n"), bed3 + " / track|5|100000"},
+		{"t.bed", tabs("1 5 1.23457e+06\n"), `error: column "chromEnd" has the value "1.23457e+06"`},
+	})
+}
+
+func TestAnAttributeOfGTFKeepsAllItsValues(t *testing.T) {
+	const feature, row = "1 h exon 1 9 . + 0 ", gtf + " / 1|h|exon|1|9|~|+|0|"
+	check(t, []example{
+		{"t.gtf", tabs(feature + `x·"a"·"b";·y·"c","d",·"e";·z·"f"·w·"g"` + "\n"), row + "x;y;z;w|a,b;c,d,e;f;g"},
+		{"t.gtf", tabs(feature + `product·"5"·UTR·x";` + "\n"), `error: the quotes of the attribute "product" do not pair`},
+	})
+}
+
+func TestASequenceOnOneLineIsNotHeld(t *testing.T) {
+	text := []byte(tabs("c . CDS 1 9 . - 2 ID=a\n##FASTA\n>c\n") + strings.Repeat("ACGT", LongestRow/4+1) + "\n>d\nAC")
+	for _, ranges := range []int64{1, 3} {
+		if rows, err := must(inspect("t.gff3", text)).rows(ranges); err != nil || len(rows) != 1 {
+			t.Errorf("%d ranges give %q: %v", ranges, rows, err)
+		}
+	}
+	long := strings.Repeat("ACGT", 1<<20)
+	check(t, []example{{"t.gff3", tabs("c . CDS 1 9 . - 2 s=" + long + "\n"), gff3 + " / c|~|CDS|1|9|~|-|2|s|" + long}})
+}
+
+func TestStringsOfJSONKeepTheirText(t *testing.T) {
+	dates := strings.Repeat(`{"v":"2024-01-05"}`+"\n", 60_000)
+	check(t, []example{
+		{"t.jsonl", `{"v":"2024.1.5","w":"1001/1/5","x":"1.13.2020","t":"10:30"}`, "v:string w:string x:string t:time / 2024.1.5|1001/1/5|1.13.2020|1970-01-01T10:30:00"},
+		{"t.jsonl#dates=mdy", `{"x":"1/2/2020"}`, "x:date / 2020-01-02"},
+		{"t.jsonl", dates[:len(dates)/2] + `{"v":"2024.1.5"}` + "\n" + dates + dates, `error: line 30001: column "v"`},
+		{"t.jsonl", `{"s.x":1,"s":{"x":"a"}}` + "\n" + `{"s.x":"b"}`, `s.x:string s.x:string / 1|a / "b"|~~`},
+	})
+}
+
+func TestObjectsWhoseKeysAreEachRareAreMaps(t *testing.T) {
+	var text string
+	for i := range 30 {
+		text += fmt.Sprintf(`{"calls":{"S%d":{"G%d":1}}}`+"\n", i, i%20)
+	}
+	if got := describe("t.jsonl", text); !strings.HasPrefix(got, "calls[].key:string calls[].value[].key:string calls[].value[].value:int64 / S0|G0|1 / ") {
+		t.Errorf("%.200s", got)
+	}
 }
 
 func TestSequencesAfterFeaturesAreNoRowsWhereverTheFileIsCut(t *testing.T) {

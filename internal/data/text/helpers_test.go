@@ -43,7 +43,7 @@ func inspect(name string, files ...[]byte) (testTable, error) {
 	}
 	var t testTable
 	for _, data := range files {
-		t.stored = append(t.stored, Stored{URL: name, Store: &inMemory{data: data}, Object: store.Object{Size: int64(len(data))}})
+		t.stored = append(t.stored, Stored{URL: name, Store: &inMemory{data: data}, Object: store.Object{Size: int64(len(data))}, IsFinished: func() bool { return strings.HasPrefix(name, "finished/") }})
 	}
 	t.Table, err = Inspect(context.Background(), t.stored, slices.Repeat([]Format{FormatOf(name)}, len(files)), options)
 	return t, err

@@ -2,6 +2,7 @@ package text
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,23 @@ type Summary struct {
 
 	url   string
 	shape *shape
+	findings
 }
+
+// findings are what a file's beginning shows besides its layout and its types.
+type findings struct {
+	habits habits
+	// firstLine is that of the table. isHeaderGuessed says that it is taken for a header only since all cells are text.
+	firstLine       string
+	isHeaderGuessed bool
+	leftOut         int
+}
+
+// LeftOut returns the number of lines above its table if some were found to be a title or a comment, and otherwise zero.
+func (s *Summary) LeftOut() int { return s.leftOut }
+
+// isEmpty reports whether it is a file of CSV or TSV that has not even a header.
+func (s *Summary) isEmpty() bool { return s.Width == 0 }
 
 // A Prefix is the first Positions of a file, which have at least so many Rows.
 type Prefix struct{ Positions, Rows int64 }
@@ -55,43 +72,70 @@ const (
 // Inspect reads the beginning of each file of a table. Their formats must mix.
 func Inspect(ctx context.Context, files []Stored, formats []Format, o *Options) (*Table, error) {
 	t := &Table{Files: make([]*Summary, len(files)), Unreadable: map[string]error{}, LeafBytes: map[string]float64{}}
-	errs := make([]error, len(files))
-	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(filesAtOnce)
-	for i := 0; i < len(files) && reading.Err() == nil; i++ {
-		isDeep := i*deepFiles/len(files) != (i+1)*deepFiles/len(files) || i == 0
-		reads.Go(func() error {
-			t.Files[i], errs[i] = summarize(ctx, files[i], formats[i], o, isDeep)
-			return errs[i]
-		})
+	err := forEachFile(ctx, len(files), func(i int, isDeep bool) (err error) {
+		t.Files[i], err = summarizeAnyEscape(ctx, files[i], formats[i], o, isDeep)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	if reads.Wait() != nil {
-		return nil, errs[slices.IndexFunc(errs, func(err error) bool { return err != nil })]
+	shared := sharedHabits(t.Files)
+	err = forEachFile(ctx, len(files), func(i int, isDeep bool) error {
+		like := o.like(shared, t.Files[i])
+		if like == nil {
+			return nil
+		}
+		summary, err := summarize(ctx, files[i], formats[i], like, isDeep)
+		if _, isInvalid := errors.AsType[*Error](err); isInvalid && like.null == o.null { // This file shows other quotes.
+			return nil
+		}
+		t.Files[i] = summary
+		return err
+	})
+	if err == nil {
+		err = t.declare(o)
 	}
-	if err := errors.Join(ctx.Err(), t.declare(o)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return t, t.weigh(ctx, files)
 }
 
+// forEachFile calls a function for some at once, and tells it which to read far. It returns the error of the first file that has one.
+func forEachFile(ctx context.Context, files int, do func(file int, isDeep bool) error) error {
+	errs := make([]error, files)
+	reads, reading := errgroup.WithContext(ctx)
+	reads.SetLimit(filesAtOnce)
+	for i := 0; i < files && reading.Err() == nil; i++ {
+		reads.Go(func() error {
+			errs[i] = do(i, i*deepFiles/files != (i+1)*deepFiles/files || i == 0)
+			return errs[i]
+		})
+	}
+	_ = reads.Wait() // Its error is among the others.
+	return cmp.Or(cmp.Or(errs...), ctx.Err())
+}
+
 // declare gives the table its Schema.
 func (t *Table) declare(o *Options) error {
-	if err := checkHeaders(t.Files); err != nil {
+	if err := checkAlike(t.Files); err != nil {
 		return err
 	}
 	all := newShape("")
 	for _, f := range t.Files {
 		all.unite(f.shape)
-		f.shape = nil
+		f.shape, f.firstLine = nil, ""
 	}
 	if err := all.state(o, t.Files[0].Format); err != nil {
 		return fmt.Errorf("%s: %w", t.Files[0].url, err)
 	}
 	d, v := columnar.Declared{Type: "struct"}, verdict{format: t.Files[0].Format, dates: o.dates, readings: map[string]Reading{}, unreadable: map[string]error{}}
 	for _, column := range all.children {
-		d.Fields = append(d.Fields, v.declare(column, column.name, column.name))
+		d.Fields = append(d.Fields, v.declare(column, memberPath{column.name}))
 	}
-	if len(d.Fields) == 0 {
+	if len(d.Fields) == 0 && t.Files[0].Format.isDelimited() {
+		return &Error{File: t.Files[0].url, Cause: errEmpty}
+	} else if len(d.Fields) == 0 {
 		return fmt.Errorf("%s has no keys, so it has no columns: %s", t.Files[0].url, advise("types=NAME:TYPE,..."))
 	}
 	var err error
@@ -135,19 +179,35 @@ func (t *Table) weigh(ctx context.Context, files []Stored) error {
 	return ctx.Err()
 }
 
+// summarizeAnyEscape is summarize, also for a file whose first escaped quote comes after the rows that its syntax goes by.
+func summarizeAnyEscape(ctx context.Context, s Stored, format Format, o *Options, isDeep bool) (*Summary, error) {
+	summary, err := summarize(ctx, s, format, o, isDeep)
+	if invalid, is := errors.AsType[*Error](err); !is || !errors.Is(invalid.Cause, errEscapedQuote) || o.backslash != nil {
+		return summary, err
+	}
+	escaped := *o
+	escaped.backslash = new(true)
+	return summarize(ctx, s, format, &escaped, isDeep)
+}
+
 func summarize(ctx context.Context, s Stored, format Format, o *Options, isDeep bool) (_ *Summary, err error) {
 	f := &File{Stored: s, grammar: grammars[format], Layout: &Layout{Format: format, Syntax: Syntax{LineEnd: '\n', NamesAt: -1}}}
 	if err := o.suit(format); err != nil {
 		return nil, &Error{File: s.URL, Cause: err}
 	}
+	f.NeedsLastEnd = f.grammar.endsLines && !o.isLastLineWhole
 	if f.Packing, err = packingOf(ctx, s); err != nil {
 		return nil, err
 	}
 	c := f.cut(ctx, span{to: s.Object.Size, window: 8 * lastStep})
 	defer c.close()
-	c.in.sure, c.passed = 0, []progress{}
 	summary := &Summary{Layout: f.Layout, url: s.URL}
+	c.in.sure, c.passed, c.findings = 0, []progress{}, &summary.findings
 	seer, err := c.begin(o)
+	if empty, is := errors.AsType[*Error](err); is && errors.Is(empty.Cause, errEmpty) && s.IsFinished != nil && s.IsFinished() {
+		summary.shape, summary.Syntax = newShape(""), Syntax{LineEnd: '\n', NamesAt: -1}
+		return summary, nil
+	}
 	if err == nil {
 		err = summary.sample(c, seer, isDeep)
 	}
@@ -169,8 +229,8 @@ func (c *cutter) begin(o *Options) (observer, error) {
 	if at := bytes.IndexByte(c.text[:min(len(c.text), 1024)], 0); at >= 0 {
 		return nil, flawAt(at, "it has a zero byte, so it is binary or in UTF-16: save it as text in UTF-8")
 	}
-	if bytes.IndexByte(c.text, '\n') < 0 && bytes.IndexByte(c.text[:max(len(c.text)-1, 0)], '\r') >= 0 {
-		c.LineEnd = '\r'
+	if err := c.findLineEnd(); err != nil {
+		return nil, err
 	}
 	c.Header = int64(c.at)
 	return c.grammar.begin(c, c.Layout, o)
@@ -186,7 +246,7 @@ func (s *Summary) sample(c *cutter, seer observer, isDeep bool) (err error) {
 	}
 	var rows []extent
 	var whole bool
-	for first := c.at; len(rows) <= sampleRows && (c.at-first < mostBytes || len(rows) < 2) && c.at-first < LongestRow && !whole; {
+	for first := c.at; len(rows) <= sampleRows && (c.at-first < mostBytes || len(rows) < 2) && c.at-first < LongestRow && !whole && !c.hasOnlySequencesLeft(); {
 		row, next, err := c.row(c.at)
 		if whole = errors.Is(err, ErrEnd); err != nil && !whole {
 			return err
@@ -194,6 +254,9 @@ func (s *Summary) sample(c *cutter, seer observer, isDeep bool) (err error) {
 		if c.at = next; !whole && c.isRow(row.of(c.text)) {
 			rows = append(rows, row)
 		}
+	}
+	if err := c.checkZeros(0, c.at); err != nil {
+		return err
 	}
 	if s.shape, err = seer.observe(c.text, rows); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -146,9 +147,15 @@ func (l *line) copy(token string, to *[]byte) (err error) {
 }
 
 // jsonObserver learns the shape of objects.
-type jsonObserver struct{ line }
+type jsonObserver struct {
+	line
+	// anyDates says that a user expects dates, so that they need not have dashes.
+	anyDates bool
+}
 
-func beginJSON(*cutter, *Layout, *Options) (observer, error) { return new(jsonObserver), nil }
+func beginJSON(_ *cutter, _ *Layout, o *Options) (observer, error) {
+	return &jsonObserver{anyDates: o.dates != 0}, nil
+}
 
 func (o *jsonObserver) observe(text []byte, rows []extent) (*shape, error) {
 	shown := newShape("")
@@ -161,10 +168,11 @@ func (o *jsonObserver) observe(text []byte, rows []extent) (*shape, error) {
 }
 
 func (o *jsonObserver) learn(s *shape, token string) error {
-	switch {
+	switch s.values++; {
 	case token == "null":
 		return nil
 	case token == "{" && s.takeForm(columnar.Struct):
+		s.objects++
 		return o.members(func(key, token string) error {
 			name, err := o.text(key)
 			if err != nil {
@@ -186,6 +194,9 @@ func (o *jsonObserver) learn(s *shape, token string) error {
 	}
 	if s.takeForm(columnar.Value) {
 		s.kinds = (s.kinds & kindOf(token)).fitting(value)
+	}
+	if !o.anyDates && s.kinds&temporalKinds&^asTime != 0 && bytes.IndexByte(value[:min(len(value), len("2024-"))], '-') < 0 {
+		s.kinds &^= temporalKinds &^ asTime
 	}
 	return err
 }
@@ -314,7 +325,11 @@ func (p *objects) addStruct(c *column, rep uint8) error {
 		}
 		if at = c.placeOf(name, at+1); at < 0 {
 			path := strings.TrimPrefix(c.path+"."+string(name), ".")
-			return fmt.Errorf("the key %q is in none of the rows that the columns go by: %s, with its type or json", brief([]byte(path)), advise("types=%s:json", inOption(brief([]byte(path)))))
+			err = fmt.Errorf("the key %q is in none of the rows that the columns go by: %s, with its type or json", brief([]byte(path)), advise("types=%s:json", inOption(brief([]byte(path)))))
+			if c.path != "" {
+				err = fmt.Errorf("%w. If there are many such keys, add #types=%s:json", err, inOption(c.path))
+			}
+			return err
 		}
 		member := c.children[at]
 		if member.seenIn == c.visits {

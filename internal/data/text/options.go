@@ -24,7 +24,8 @@ type Options struct {
 
 	said                 []string
 	delimiter, quote     *byte
-	header               *bool
+	header, backslash    *bool
+	isLastLineWhole      bool
 	skip                 *int
 	comment, null, empty string
 	names                []string
@@ -57,6 +58,18 @@ var setters = map[string]func(o *Options, value string) error{
 	"quote": func(o *Options, value string) (err error) {
 		o.quote, err = character(value, map[string]byte{"none": 0, "": 0})
 		return err
+	},
+	"escape": func(o *Options, value string) error {
+		if o.backslash = new(value == "backslash" || unescape(value) == `\`); !*o.backslash && value != "none" {
+			return errors.New("it must be backslash or none")
+		}
+		return nil
+	},
+	"lastline": func(o *Options, value string) error {
+		if o.isLastLineWhole = value == "whole"; !o.isLastLineWhole {
+			return errors.New("it must be whole")
+		}
+		return nil
 	},
 	"header": func(o *Options, value string) error {
 		has, err := strconv.ParseBool(value)
@@ -132,6 +145,17 @@ func (o *Options) suit(format Format) error {
 		}
 	}
 	return nil
+}
+
+// escapes returns those that may go with a quote, the usual one first.
+func (o *Options) escapes(quote byte) []byte {
+	switch {
+	case o.backslash != nil && *o.backslash:
+		return []byte{'\\'}
+	case o.backslash != nil || quote == 0:
+		return []byte{quote}
+	}
+	return []byte{quote, '\\'}
 }
 
 func character(value string, named map[string]byte) (*byte, error) {

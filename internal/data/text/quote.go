@@ -81,13 +81,31 @@ func (c *cutter) closingLater(from int) (int, error) {
 		case closing >= 0 && closing <= from+longestQuoted && (closing+1 < len(text) || c.ended):
 			return closing, nil
 		case c.ended || len(text) == from+longestQuoted+2:
-			return 0, flawAt(from, "a quote is not closed, or not within %d MiB, which is the limit for a value of several lines. If quotes are ordinary characters here, %s",
-				longestQuoted>>20, advise("quote=none"))
+			line, _, _ := bytes.Cut(text[from:], []byte{c.LineEnd})
+			return 0, flawAt(from, "a quote is not closed, or not within %d MiB, which is the limit for a value of several lines. %w", longestQuoted>>20, c.quoteAdvice(line))
 		}
 		if err := c.hold(min(len(text)+max(len(text)-from, 1), from+longestQuoted+2)); err != nil {
 			return 0, err
 		}
 	}
+}
+
+//nolint:staticcheck // Each is a sentence that follows another.
+var (
+	errEscapedQuote = errors.New("If a backslash escapes a quote here, " + advise("escape=backslash"))
+	errPlainQuote   = errors.New("If quotes are ordinary characters here, " + advise("quote=none"))
+)
+
+// quoteAdvice is for text whose quotes are out of place.
+func (s *Syntax) quoteAdvice(text []byte) error {
+	if s.mayEscapeQuote(text) {
+		return errEscapedQuote
+	}
+	return errPlainQuote
+}
+
+func (s *Syntax) mayEscapeQuote(text []byte) bool {
+	return s.Quote != 0 && s.Escape == s.Quote && bytes.Contains(text, []byte{'\\', s.Quote})
 }
 
 var errUnsure = errors.New("a line end may or may not be within quotes")
@@ -159,7 +177,7 @@ func (s *Syntax) splitQuoted(cells []extent, text []byte, row extent) ([]extent,
 	text = text[:row.to]
 	for at, limit := int(row.from), len(cells)+max(s.Width, mostCells)+2; len(cells) < limit; at++ {
 		first := s.afterSpaces(text, at)
-		if first == len(text) || text[first] != s.Quote {
+		if first == len(text) || text[first] != s.Quote || s.Quote == 0 {
 			from := at
 			for at < len(text) && text[at] != s.Delimiter {
 				at++
@@ -168,7 +186,7 @@ func (s *Syntax) splitQuoted(cells []extent, text []byte, row extent) ([]extent,
 		} else {
 			closing := s.closing(text, first+1)
 			if at = s.afterSpaces(text, closing+1); closing < 0 || at < len(text) && text[at] != s.Delimiter {
-				return cells, flawAt(first, "a quoted value has more text after its closing quote. If quotes are ordinary characters here, %s", advise("quote=none"))
+				return cells, flawAt(first, "a quoted value has more text after its closing quote. %w", s.quoteAdvice(text[first:]))
 			}
 			cells = append(cells, extent{int32(first + 1), int32(first + 1 + s.unescape(text[first+1:closing]))})
 		}
@@ -199,4 +217,30 @@ func (s *Syntax) unescape(value []byte) int {
 		value[n] = value[at]
 	}
 	return n
+}
+
+// dumpEscapes has what a backslash and another character stand for in a dump.
+var dumpEscapes = [256]byte{'\\': '\\', 't': '\t', 'n': '\n', 'r': '\r'}
+
+// isDump reports whether its cells have those.
+func (s *Syntax) isDump() bool { return s.Quote == 0 && s.Escape != 0 }
+
+// undoEscapes undoes those of a dump in place. A NULL becomes empty.
+func (s *Syntax) undoEscapes(cells []extent, text []byte) {
+	for i := range cells {
+		value, n := cells[i].of(text), 0
+		if bytes.IndexByte(value, s.Escape) < 0 {
+			continue
+		} else if string(value) == dumpNull {
+			value = nil
+		}
+		for at := 0; at < len(value); at, n = at+1, n+1 {
+			b := value[at]
+			if b == s.Escape && at+1 < len(value) && dumpEscapes[value[at+1]] != 0 {
+				at, b = at+1, dumpEscapes[value[at+1]]
+			}
+			value[n] = b
+		}
+		cells[i].to = cells[i].from + int32(n)
+	}
 }

@@ -164,10 +164,7 @@ func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, rows, bytes int) (i
 	first, size := c.read, 0
 	for c.read < min(c.Rows(), first+rows) && size < bytes {
 		run, before := c.run(first+rows), size
-		err := checkEncoding(c.text, extent{run[0].from, run[len(run)-1].to})
-		if err == nil {
-			err = c.parse(c.text, run)
-		}
+		err := c.parseRun(run)
 		if err == nil {
 			size = b.Size()
 			err = c.checkSize(run, size-before)
@@ -187,6 +184,31 @@ func (c *Chunk) Read(ctx context.Context, b *columnar.Batch, rows, bytes int) (i
 		c.filling = nil
 	}
 	return c.read - first, nil
+}
+
+// parseRun lets text that is not UTF-8 pass if no string that is wanted has it. In JSON it could hide in a key or an escape.
+func (c *Chunk) parseRun(run []extent) error {
+	invalid := checkEncoding(c.text, extent{run[0].from, run[len(run)-1].to})
+	if invalid == nil {
+		return c.parse(c.text, run)
+	} else if c.file.Format == JSONLines {
+		return invalid
+	}
+	firstSlots := make([]int, len(c.leaves))
+	for i, leaf := range c.leaves {
+		firstSlots[i] = len(leaf.out.Def)
+	}
+	if c.parse(c.text, run) != nil {
+		return invalid
+	}
+	for i, leaf := range c.leaves {
+		for slot := firstSlots[i]; leaf.leaf.Kind == columnar.String && slot < len(leaf.out.Def); slot++ {
+			if !utf8.Valid(leaf.out.Bytes(slot)) {
+				return invalid
+			}
+		}
+	}
+	return nil
 }
 
 func (c *Chunk) takeParser() {

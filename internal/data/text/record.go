@@ -85,16 +85,20 @@ func (r *records) parse(text []byte, rows []extent) error {
 	return nil
 }
 
-func checkWidth(record []byte, width int) error {
-	if n := mem.Count(record, '\t') + 1; n != width {
-		return fmt.Errorf("the record has %d cells, and the header %d: %q", n, width, brief(record))
+// checkWidth returns a record without the tab that may follow its last cell.
+func checkWidth(text []byte, record extent, width int) (extent, error) {
+	n := mem.Count(record.of(text), '\t') + 1
+	if n == width+1 && text[record.to-1] == '\t' {
+		record.to--
+	} else if n != width {
+		return record, fmt.Errorf("the record has %d cells, and the header %d: %q", n, width, brief(record.of(text)))
 	}
-	return nil
+	return record, nil
 }
 
 func (r *records) parseRow(text []byte, row extent) (err error) {
 	if !r.checked {
-		if err := checkWidth(row.of(text), r.width); err != nil {
+		if row, err = checkWidth(text, row, r.width); err != nil {
 			return err
 		}
 	}
@@ -148,7 +152,7 @@ func (r *records) parseInfo(info []byte) error {
 		return nil
 	}
 	clear(r.values)
-	last := -1
+	last, differ := -1, []int(nil)
 	for entry := range bytes.SplitSeq(info, []byte{';'}) {
 		key, value := entry, entry[len(entry):]
 		if at := bytes.IndexByte(entry, '='); at >= 0 {
@@ -163,12 +167,30 @@ func (r *records) parseInfo(info []byte) error {
 		} else if place < 0 {
 			continue
 		}
-		if earlier := r.values[place]; earlier != nil && r.info.children[place].isWanted() && !bytes.Equal(earlier, value) {
-			return fmt.Errorf("INFO has two values for %s", key)
+		if earlier := r.values[place]; earlier != nil && r.info.children[place].isWanted() && !bytes.Equal(earlier, value) && !slices.Contains(differ, place) {
+			differ = append(differ, place)
 		}
 		r.values[place], last = value, place
 	}
+	for _, place := range differ {
+		c := r.info.children[place]
+		if c.form == columnar.Value && c.scalar != nil {
+			return fmt.Errorf("INFO has several values for %s: %s", c.name, advise("types=%s:%s[]", inOption(c.path), typeOf(c.leaf)))
+		}
+		r.values[place] = joinedValues(info, c.name)
+	}
 	return r.addInfo()
+}
+
+// joinedValues returns those of a key that comes several times, as an annotator writes one for each allele, with commas between them.
+func joinedValues(info []byte, key string) []byte {
+	var values [][]byte
+	for entry := range bytes.SplitSeq(info, []byte{';'}) {
+		if name, value, _ := bytes.Cut(entry, []byte{'='}); string(name) == key {
+			values = append(values, value)
+		}
+	}
+	return bytes.Join(values, []byte{','})
 }
 
 // addInfo appends the values. A flag is true if it is there.
@@ -184,6 +206,8 @@ func (r *records) addInfo() (err error) {
 			c.out.Data = append(c.out.Data, byte(mem.Bit(value != nil)))
 		case len(value) == 0 && value != nil && c.leaf != nil && c.scalar == nil: // So a flag that a user has called a string is not lost.
 			err = c.add(value, 0)
+		case len(value) == 0 && value != nil && c.form == columnar.List:
+			c.empty(0)
 		default:
 			err = c.addDotted(value, ',', 0)
 		}

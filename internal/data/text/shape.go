@@ -91,6 +91,8 @@ type shape struct {
 	isList, lenient bool
 	// stated is the type that a user has named.
 	stated string
+	// values counts those that were seen in JSON, and objects those of them that are one.
+	values, objects int
 }
 
 func newShape(name string) *shape { return &shape{name: name, kinds: anyKind} }
@@ -131,6 +133,7 @@ func (s *shape) member(name string) *shape {
 func (s *shape) unite(other *shape) (changed bool) {
 	form, was, members := s.form, s.kinds, len(s.children)
 	s.exact, s.isList, s.lenient = s.exact || other.exact, s.isList || other.isList, s.lenient || other.lenient
+	s.values, s.objects = s.values+other.values, s.objects+other.objects
 	if !other.isUnseen() && s.takeForm(other.form) {
 		s.kinds &= other.kinds
 		for _, child := range other.children {
@@ -207,29 +210,56 @@ type verdict struct {
 	unreadable map[string]error
 }
 
-// mostMembers is as many keys as DuckDB takes for those of a struct. Objects that have more are maps.
-const mostMembers = 200
+// isMap reports whether objects of JSON are maps, as DuckDB judges: if they have no keys or very many, or if each object has few of them.
+func (s *shape) isMap() bool {
+	const mostMembers, rarestMember = 200, 0.1
+	present := 0
+	for _, child := range s.children {
+		present += child.values
+	}
+	hasRareKeys := float64(present) < rarestMember*float64(s.objects)*float64(len(s.children))
+	return len(s.children) == 0 || len(s.children) > mostMembers || hasRareKeys && !s.hasStated()
+}
 
-// declare returns the type of a shape that has some path, in some field.
-func (v *verdict) declare(s *shape, field, path string) columnar.Declared {
+func (s *shape) hasStated() bool {
+	return s.stated != "" || slices.ContainsFunc(s.children, (*shape).hasStated)
+}
+
+// A memberPath is the names of a column, and of the members down to a part of it.
+type memberPath []string
+
+func (p memberPath) String() string { return strings.Join(p, ".") }
+
+// key is String, unless a name has a dot, so that another path could be spelled alike.
+func (p memberPath) key() string {
+	if slices.ContainsFunc(p, func(name string) bool { return strings.Contains(name, ".") }) {
+		return fmt.Sprintf("%q", []string(p))
+	}
+	return p.String()
+}
+
+func (p memberPath) with(name string) memberPath { return append(slices.Clip(p), name) }
+
+// declare returns the type of a shape that has some path.
+func (v *verdict) declare(s *shape, at memberPath) columnar.Declared {
 	d := columnar.Declared{Name: s.name}
 	switch key := (columnar.Declared{Type: "string", Required: true}); {
 	case s.stated != "" || s.form == columnar.Value:
-		d.Type = v.declareValue(s, field, path)
+		d.Type = v.declareValue(s, at)
 	case s.form == columnar.List:
-		d.Type, d.Fields = "list", []columnar.Declared{v.declare(s.member(""), field, path)}
+		d.Type, d.Fields = "list", []columnar.Declared{v.declare(s.member(""), at)}
 	case s.form == columnar.Map:
 		d.Type, d.Fields = "map", []columnar.Declared{key, {Type: "string"}}
-	case v.format == JSONLines && (len(s.children) == 0 || len(s.children) > mostMembers):
+	case v.format == JSONLines && s.isMap():
 		value := newShape("")
 		for _, child := range s.children {
 			value.unite(child)
 		}
-		d.Type, d.Fields = "map", []columnar.Declared{key, v.declare(value, field, path)}
+		d.Type, d.Fields = "map", []columnar.Declared{key, v.declare(value, at)}
 	case len(s.children) > 0: // Otherwise it has only NULL.
 		d.Type = "struct"
 		for _, child := range s.children {
-			d.Fields = append(d.Fields, v.declare(child, field, path+"."+child.name))
+			d.Fields = append(d.Fields, v.declare(child, at.with(child.name)))
 		}
 	}
 	if element, isList := strings.CutSuffix(d.Type, "[]"); isList || s.isList && s.stated == "" {
@@ -239,7 +269,8 @@ func (v *verdict) declare(s *shape, field, path string) columnar.Declared {
 	return d
 }
 
-func (v *verdict) declareValue(s *shape, field, path string) string {
+func (v *verdict) declareValue(s *shape, at memberPath) string {
+	field, path := at[0], at.String()
 	k := s.kinds &^ map[Reading]kinds{dayFirst: monthFirstKinds, monthFirst: dayFirstKinds}[v.dates]
 	best := candidates[bits.TrailingZeros32(uint32(k|asString))]
 	if s.isUnseen() || k == 0 {
@@ -253,7 +284,10 @@ func (v *verdict) declareValue(s *shape, field, path string) string {
 	name, reading := cmp.Or(s.stated, best.name), cmp.Or(best.reading, v.dates)
 	if !strings.HasPrefix(name, "date") && !strings.HasPrefix(name, "timestamp") {
 		reading = 0
-	} else if best.reading == dayFirst && k&monthFirstKinds != 0 {
+	} else if v.format == JSONLines && v.dates == 0 && s.stated == "" {
+		reading |= dashesOnly
+	}
+	if reading != 0 && best.reading == dayFirst && k&monthFirstKinds != 0 {
 		v.unreadable[field] = fmt.Errorf("the dates in column %q may have the day or the month first: %s, or #dates=mdy", path, advise("dates=dmy"))
 	}
 	if s.stated != "" || s.lenient && name != "string" {
@@ -262,8 +296,8 @@ func (v *verdict) declareValue(s *shape, field, path string) string {
 	if strings.HasPrefix(name, "json") {
 		reading = asWritten
 	}
-	if reading != 0 {
-		v.readings[path] = reading
+	if reading != 0 || at.key() != path {
+		v.readings[at.key()] = reading
 	}
 	return name
 }

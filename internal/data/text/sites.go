@@ -32,8 +32,11 @@ func (c *cutter) nextSites(bytes int) (*Chunk, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		if err := c.checkZeros(c.at, next); err != nil {
+			return nil, err
+		}
 		if c.at = next; c.isRow(row.of(c.text)) {
-			if err := checkWidth(row.of(c.text), c.Width); err != nil {
+			if _, err := checkWidth(c.text, row, c.Width); err != nil {
 				return nil, placed(row.from, err)
 			}
 			cells = splitFirst(cells[:0], c.text, row, firstSample)

@@ -13,9 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"strings"
 
-	"lockstep/internal/lazy"
 	"lockstep/store"
 )
 
@@ -43,35 +41,22 @@ type grammar struct {
 	passesOver func(*cutter, []byte) bool
 	// isTyped says that the values do not decide the types, so that a small sample will do.
 	isTyped bool
+	// endsLines says that its writers end the last line too, so that a file without that end is cut short.
+	endsLines bool
 	// options are those that it has besides format and types.
 	options string
 }
 
-const ofDelimited = "comment dates delim empty header names null quote skip"
+const ofDelimited = "comment dates delim empty escape header names null quote skip"
 
 var grammars = map[Format]grammar{
 	CSV:       {begin: beginDelimited, parser: newDelimited, passesOver: isPadding, options: ofDelimited},
 	TSV:       {begin: beginDelimited, parser: newDelimited, passesOver: isPadding, options: ofDelimited},
 	JSONLines: {begin: beginJSON, parser: newObjects, passesOver: func(_ *cutter, line []byte) bool { return isBlank(line) }, options: "dates"},
-	VCF:       {begin: beginVCF, parser: newRecords, isTyped: true},
-	BED:       {begin: beginFeatures, parser: newDelimited, passesOver: isBrowserLine, options: "names"},
-	GTF:       {begin: beginFeatures, parser: newDelimited, passesOver: isBrowserLine, isTyped: true, options: "names"},
-	GFF3:      {begin: beginFeatures, parser: newDelimited, passesOver: isNoFeature, isTyped: true, options: "names"},
-}
-
-var suffixes = map[string]Format{
-	"csv": CSV, "txt": CSV, "tsv": TSV, "tab": TSV, "jsonl": JSONLines, "ndjson": JSONLines, "json": JSONLines,
-	"vcf": VCF, "gvcf": VCF, "bed": BED, "gtf": GTF, "gff3": GFF3, "gff": GFF3,
-}
-
-var suffix = lazy.Compile(`(?i)\.(\w+?)(\.b?gz)?$`)
-
-// FormatOf returns the format that a file's name states, if any.
-func FormatOf(name string) Format {
-	if parts := suffix().FindStringSubmatch(name); parts != nil {
-		return suffixes[strings.ToLower(parts[1])]
-	}
-	return ""
+	VCF:       {begin: beginVCF, parser: newRecords, isTyped: true, endsLines: true, options: "lastline"},
+	BED:       {begin: beginFeatures, parser: newDelimited, passesOver: isBrowserLine, endsLines: true, options: "lastline names"},
+	GTF:       {begin: beginFeatures, parser: newDelimited, passesOver: isBrowserLine, isTyped: true, endsLines: true, options: "lastline names"},
+	GFF3:      {begin: beginFeatures, parser: newDelimited, passesOver: isNoFeature, isTyped: true, endsLines: true, options: "lastline names"},
 }
 
 // Mixes reports whether files of two formats can be one table.
@@ -100,7 +85,9 @@ type Layout struct {
 	// Header is the bytes of text before the rows. They are all stored before the offset Body.
 	Header, Body int64 `json:",omitempty"`
 	Syntax
-	// Readings has the columns, by path, whose values are not read in the usual way.
+	// NeedsLastEnd says that a last line with no end fails the job.
+	NeedsLastEnd bool `json:",omitempty"`
+	// Readings has the columns, by the key of their path, whose values are not read in the usual way.
 	Readings map[string]Reading `json:",omitempty"`
 }
 
@@ -108,6 +95,7 @@ type Layout struct {
 type Syntax struct {
 	LineEnd byte
 	// Quote is zero if there is none. Escape comes before a quote within quotes, and may be that itself.
+	// With no quote it is zero, or begins the escapes of a dump.
 	Delimiter, Quote, Escape byte `json:",omitempty"`
 	// Empty is "keep" or "skip" for rows that have only delimiters. Otherwise one fails the job.
 	Empty string `json:",omitempty"`
@@ -152,6 +140,8 @@ type Stored struct {
 	Object store.Object
 	// Hints may be nil.
 	Hints Hints
+	// IsFinished, if not nil, reports whether its writer has marked it so. It may then be empty.
+	IsFinished func() bool
 }
 
 // An Error says that a file is not valid, or is beyond a limit. Trying again will not help.
@@ -179,6 +169,8 @@ type flaw struct {
 }
 
 func (f *flaw) Error() string { return f.cause.Error() }
+
+func (f *flaw) Unwrap() error { return f.cause }
 
 func flawAt[T int | int32](at T, format string, args ...any) error {
 	return &flaw{int(at), fmt.Errorf(format, args...)}

@@ -61,7 +61,7 @@ func (t *timeText) date(r Reading) (days int64) {
 		return 0
 	}
 	separator := t.rest[0]
-	t.skip(separator)
+	t.require(t.skip(separator) && (separator == '-' || r&dashesOnly == 0))
 	year := first
 	month, _ := t.number(1, 2)
 	t.require(t.skip(separator))

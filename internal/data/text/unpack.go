@@ -83,7 +83,9 @@ var unreadable = []struct{ magic, is string }{
 // packingOf reads a file's first bytes.
 func packingOf(ctx context.Context, s Stored) (Packing, error) {
 	first := make([]byte, min(s.Object.Size, bgzipHeader))
-	if len(first) == 0 {
+	if len(first) == 0 && ParseName(s.URL).Packing != "" {
+		return Plain, &Error{File: s.URL, Cause: errors.New("it has no bytes, as no compressed file does, so it is cut short: copy or compress it again")}
+	} else if len(first) == 0 {
 		return Plain, nil
 	}
 	if err := s.Store.ReadAt(ctx, s.Object, first, 0); err != nil {

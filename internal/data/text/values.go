@@ -26,6 +26,8 @@ const (
 	monthFirst
 	// asWritten is for a column that has any JSON, as text.
 	asWritten
+	// dashesOnly is for a date that was found in JSON, where 2024.1.5 and 2024/1/5 are text.
+	dashesOnly
 )
 
 // A scalar writes a value as its column stores it, and reports whether it fits.
@@ -48,6 +50,9 @@ func scalarOf(leaf *columnar.Leaf, r Reading) scalar {
 		unused := 64 - leaf.Bits
 		return func(slot, value []byte) bool {
 			n, ok := parseInt(value, lenient)
+			if !ok && lenient {
+				n, ok = parseRound(value)
+			}
 			putInt(slot, n)
 			return ok && n<<unused>>unused == n
 		}
@@ -136,6 +141,15 @@ func parseInt(value []byte, lenient bool) (int64, bool) {
 	return n, ok
 }
 
+// parseRound reads an integer such as 1e+05, as R writes one where that is shorter. One that is longer, such as awk's 1.23457e+06, was rounded.
+func parseRound(value []byte) (int64, bool) {
+	x, ok := parseFloat(value, false)
+	if !ok || x != math.Trunc(x) || math.Abs(x) >= 1<<53 || !bytes.ContainsAny(value, "eE") {
+		return 0, false
+	}
+	return int64(x), len(value) < len(strconv.FormatInt(int64(x), 10))
+}
+
 // exactPowers are the powers of ten that a double holds.
 var exactPowers = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18, 1e19, 1e20, 1e21, 1e22}
 
@@ -168,10 +182,19 @@ func parseFloat(value []byte, lenient bool) (float64, bool) {
 		return math.NaN(), true
 	}
 	x, err := strconv.ParseFloat(unsafe.String(&value[0], len(value)), 64)
-	if err != nil || len(digits) > 1 && digits[1]|0x20 == 'x' {
+	if err != nil || !isDecimal(digits) && !isWord(digits, "inf", "infinity") { // Go also reads 0x1p3 and 1_000.
 		return 0, false
 	}
+	if x == 0 { // It may be too small for a double.
+		mantissa, _, _ := strings.Cut(strings.ToLower(string(digits)), "e")
+		return x, lenient || strings.Trim(mantissa, "0.") == ""
+	}
 	return x, lenient || math.Abs(x) < 1<<53 || bytes.ContainsAny(digits, ".eEiI") || keepsDigits(x, string(value))
+}
+
+// isDecimal reports whether a value has only the characters of a number in decimal notation.
+func isDecimal(value []byte) bool {
+	return !slices.ContainsFunc(value, func(b byte) bool { return b-'0' > 9 && b != '.' && b|0x20 != 'e' && b != '-' && b != '+' })
 }
 
 // keepsDigits reports whether a double is the integer that it was read from, or is printed as that.

@@ -2,6 +2,7 @@ package text
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -80,12 +81,10 @@ func newVCFHeader() *vcfHeader {
 }
 
 func (h *vcfHeader) declare(cell int, key string, d declaration) error {
-	k := vcfKinds[d.kind]
+	k := cmp.Or(vcfKinds[d.kind], asString) // as in htslib
 	switch {
-	case key == "":
-		return errors.New("the line has no ID")
-	case k == 0:
-		return fmt.Errorf("%s has the type %q, which is none of %s", key, d.kind, sortedKeys(vcfKinds))
+	case key == "": // It declares nothing.
+		return nil
 	case cell == formatCell && key == sampleMember:
 		return fmt.Errorf("a FORMAT cannot be called %s, which is the member for a sample's name", key)
 	case cell == infoCell: // Sums and products of these should not overflow, and they are few.

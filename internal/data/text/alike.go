@@ -1,0 +1,99 @@
+package text
+
+// One writer has usually made all files of a table. So what one of them shows holds for those that show nothing, and they may not contradict each other.
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockstep/internal/data/columnar"
+)
+
+// dumpNull is the NULL of a database's dump with tabs, and of what Lockstep prints. Such text has no quotes, and writes \\, \t, \n and \r.
+const dumpNull = `\N`
+
+// habits are what the sampled rows of CSV or TSV show of their writer.
+type habits struct {
+	// quotesCells says that some cell is in the file's quotes.
+	quotesCells, singleQuotes, escapedQuotes bool
+	// dumpNulls says that a cell between tabs is dumpNull, and bareBackslashes that a backslash begins none of a dump's escapes.
+	dumpNulls, bareBackslashes bool
+}
+
+// see must get rows that are not yet split.
+func (h *habits) see(s *Syntax, text []byte, rows []extent) {
+	if len(rows) == 0 {
+		return
+	}
+	text = text[rows[0].from:rows[len(rows)-1].to]
+	h.quotesCells = h.quotesCells || s.Quote != 0 && (bytes.HasPrefix(text, []byte{s.Quote}) || bytes.Contains(text, []byte{s.Delimiter, s.Quote}) || bytes.Contains(text, []byte{s.LineEnd, s.Quote}))
+	h.singleQuotes, h.escapedQuotes = s.Quote == '\'', h.escapedQuotes || s.Quote != 0 && s.Escape == '\\'
+	isEdge := func(at int) bool { return at < 0 || at == len(text) || strings.IndexByte("\t\r\n", text[at]) >= 0 }
+	for at := 0; s.Delimiter == '\t' && at < len(text); at += 2 {
+		next := bytes.IndexByte(text[at:], '\\')
+		if next < 0 {
+			break
+		}
+		if at += next; bytes.HasPrefix(text[at:], []byte(dumpNull)) && isEdge(at-1) && isEdge(at+len(dumpNull)) {
+			h.dumpNulls = true
+		} else if at+1 == len(text) || dumpEscapes[text[at+1]] == 0 {
+			h.bareBackslashes = true
+		}
+	}
+}
+
+func sharedHabits(files []*Summary) (all habits) {
+	for _, f := range files {
+		h := f.habits
+		all.singleQuotes, all.escapedQuotes = all.singleQuotes || h.singleQuotes, all.escapedQuotes || h.escapedQuotes
+		all.dumpNulls, all.bareBackslashes = all.dumpNulls || h.dumpNulls, all.bareBackslashes || h.bareBackslashes
+	}
+	return all
+}
+
+// like returns the options with which a file is read as the table's habits say, or nil if it is already. What a user has said stays.
+func (o *Options) like(table habits, f *Summary) *Options {
+	if !f.Format.isDelimited() || f.isEmpty() {
+		return nil
+	}
+	own, isDump := *o, table.dumpNulls && f.Delimiter == '\t' && !slices.Contains(o.said, "null")
+	if isDump {
+		own.null = dumpNull
+	}
+	switch isOpen := o.quote == nil && o.backslash == nil; {
+	case isDump && isOpen && !table.bareBackslashes && !f.habits.quotesCells:
+		own.quote, own.backslash = new(byte(0)), new(true)
+	case table.singleQuotes && o.quote == nil && !f.habits.quotesCells && !f.habits.singleQuotes:
+		own.quote = new(byte('\''))
+	case table.escapedQuotes && o.backslash == nil && f.Quote != 0 && f.Escape != '\\':
+		own.backslash = new(true)
+	case !isDump:
+		return nil
+	}
+	return &own
+}
+
+// checkAlike refuses files that seem to be read in different ways. It is likely that one is judged wrongly, and that would lose or add a row.
+func checkAlike(files []*Summary) error {
+	files = slices.DeleteFunc(slices.Clone(files), func(f *Summary) bool { return !f.Format.isDelimited() || f.isEmpty() })
+	byHeader := map[string]*Summary{}
+	for _, f := range files {
+		if with, without := f, files[0]; with.NamesAt < 0 != (without.NamesAt < 0) {
+			if with.NamesAt < 0 {
+				with, without = without, with
+			}
+			return fmt.Errorf("%s seems to have a header, and %s none: %s, or #header=false", with.url, without.url, advise("header=true"))
+		}
+		if other := byHeader[f.firstLine]; other != nil && other.Delimiter != f.Delimiter && max(f.Width, other.Width) > 1 {
+			return fmt.Errorf("%s and %s begin alike, but seem to have different delimiters: %s, or #%s", other.url, f.url, advise("%s", delimOption(other.Delimiter)), delimOption(f.Delimiter))
+		}
+		byHeader[f.firstLine] = f
+		isShared := func(column *shape) bool { return files[0].shape.byName[columnar.LowerName(column.name)] != nil }
+		if (f.isHeaderGuessed || files[0].isHeaderGuessed) && !slices.ContainsFunc(f.shape.children, isShared) {
+			return fmt.Errorf("the first rows of %s and %s have no name in common, so they may be no headers: %s, or #header=true", files[0].url, f.url, advise("header=false"))
+		}
+	}
+	return nil
+}
