@@ -116,13 +116,16 @@ func TestACopyWithAUniqueNameIsRefusedInAnyFolder(t *testing.T) {
 	c.joins(c.at(""), "SELECT k FROM range(50) t(k), range(3)")
 }
 
-// It shows a limit of docs/tables.md: the second file is a copy, but its folder looks like another partition.
-func TestACopyInAFolderThatDiffersOnlyInNumbersIsRead(t *testing.T) {
-	c := newTableTrial(t, false)
-	for _, folder := range []string{"night1", "night2"} {
-		c.put(folder+"/6f1c2b9e3a474d0c9b550e8f7a1d2c34-0.parquet", "i AS k")
+func TestACopyInAFolderThatDiffersOnlyInNumbersIsRefused(t *testing.T) {
+	const pyarrows, sparks = "/6f1c2b9e3a474d0c9b550e8f7a1d2c34-0.parquet", "/part-00000-6f1c2b9e-3a47-4d0c-9b55-0e8f7a1d2c34-c000.parquet"
+	for original, copied := range map[string]string{"night1" + pyarrows: "night2" + pyarrows, "2026-01-01" + sparks: "2026-01-02" + sparks} {
+		t.Run(original[:6], func(t *testing.T) {
+			c := newTableTrial(t, false)
+			c.put(original, "i AS k")
+			c.put(copied, "i AS k")
+			c.bothRefuse(c.at(""), "is a copy of")
+		})
 	}
-	c.joins(c.at(""), "SELECT k FROM range(50) t(k), range(2)")
 }
 
 func TestFilesThatAreAlikeOnlyInBytesOrOnlyInNameAreRead(t *testing.T) {

@@ -20,8 +20,9 @@ var (
 	numbering = re(`^([-_.]\d+|_copy_\d+)+$`)
 	// uniqueName matches a file's name that no writer would make twice.
 	uniqueName = re(uuid + `|[0-9a-f]{16}`)
-	// digitRun is all that differs in a series of folders, such as days. pyarrow gives each a file of the same name.
-	digitRun = re(`\d+`)
+	// pyarrow gives a file of one such name to each partition, and by default names their folders by the values alone.
+	pyarrowsName = re(`^[0-9a-f]{32}-\d+\.parquet$`)
+	numberOrDate = re(`^[-\d.]+$`)
 )
 
 // checkCopies refuses a file that was found, if it has the bytes of another and a name made from the other's.
@@ -46,7 +47,7 @@ func checkCopies(ctx context.Context, s *Stores, files []File, footers []*parque
 	for i, f := range files {
 		if twins[twinOf(i)] > 1 && uniqueName.MatchString(path.Base(f.URL)) {
 			key := namesake{twinOf(i), withoutFolders(f.URL)}
-			series[i] = digitRun().ReplaceAllString(path.Dir(f.URL), "0")
+			series[i] = seriesOf(f.URL)
 			if !slices.ContainsFunc(namesakes[key], func(at int) bool { return series[at] == series[i] }) {
 				namesakes[key] = append(namesakes[key], i)
 			}
@@ -77,6 +78,17 @@ func checkCopies(ctx context.Context, s *Stores, files []File, footers []*parque
 		}
 	}
 	return nil
+}
+
+// seriesOf returns a file's folder, less the steps that may be pyarrow's partitions by a number or a date.
+func seriesOf(url string) string {
+	steps := strings.Split(path.Dir(url), "/")
+	for i, step := range steps {
+		if pyarrowsName.MatchString(path.Base(url)) && numberOrDate.MatchString(step) {
+			steps[i] = "0"
+		}
+	}
+	return strings.Join(steps, "/")
 }
 
 // withoutFolders returns a file's partitions and its name.

@@ -18,9 +18,10 @@ var (
 	// ownNumber is what a writer adds to the name of one of a table's files, for the next.
 	ownNumber = lazy.Compile(`^((_copy_|[._-])\d+)+$`)
 	// randomID is in the names that a writer gives to one file only.
-	randomID  = lazy.Compile(`[0-9a-f]{16}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
-	valueStep = lazy.Compile(`[^/]*=[^/]*`)
-	anyNumber = lazy.Compile(`\d+`)
+	randomID     = lazy.Compile(`[0-9a-f]{16}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
+	valueStep    = lazy.Compile(`[^/]*=[^/]*`)
+	byPyarrow    = lazy.Compile(`/[0-9a-f]{32}-\d+\.parquet$`)
+	numericSteps = lazy.Compile(`(/[-\d.]+)+/`)
 )
 
 // shorterNames returns what a file or a directory may have been called before it was copied.
@@ -96,7 +97,7 @@ func (s *stores) checkCopies(ctx context.Context, files []inputFile, found []*de
 }
 
 // checkOtherFolders seeks the original of a file with a random name in all of its partition.
-// Folders that differ only in numbers are passed over, since a writer may give each of those a file of one name.
+// Folders that are named by a number or a date are passed over for a file of pyarrow's, which gives each such partition one of that name.
 func (s *stores) checkOtherFolders(ctx context.Context, files []inputFile, found []*description) error {
 	type identity struct {
 		size            int64
@@ -106,7 +107,12 @@ func (s *stores) checkOtherFolders(ctx context.Context, files []inputFile, found
 	as := func(i int, name string) identity {
 		return identity{files[i].Object.Size, found[i].tailHash, path.Join(valueStep().FindAllString(path.Dir(files[i].url), -1)...), name}
 	}
-	shape := func(f inputFile) string { return anyNumber().ReplaceAllString(path.Dir(f.url), "0") }
+	shape := func(f inputFile) string {
+		if !byPyarrow.MatchString(f.url) {
+			return path.Dir(f.url)
+		}
+		return numericSteps().ReplaceAllStringFunc(path.Dir(f.url)+"/", func(steps string) string { return strings.Repeat("/", strings.Count(steps, "/")) })
+	}
 	byShape := map[identity]map[string]inputFile{}
 	var unnamed []int
 	for i, f := range files {
