@@ -20,6 +20,7 @@ const shownSkips = 5
 // are not, and how many rows found no partner. After a dry run it adds the output's
 // columns in place of the last.
 func summarizeInputs(w io.Writer, r *report.Report) {
+	w = display.Visible(w)
 	var notes struct {
 		Inputs []struct {
 			Table      string

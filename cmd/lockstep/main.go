@@ -20,6 +20,7 @@ import (
 	"lockstep/internal/platform/submit"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/report"
+	"lockstep/internal/report/display"
 	"lockstep/store"
 )
 
@@ -70,7 +71,7 @@ func execute() int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "lockstep:", err)
+	fmt.Fprintln(display.Visible(os.Stderr), "lockstep:", err)
 	if !understood {
 		reportRefusal(cmd, err)
 		return statusOfLine(cmd, err).ExitCode()

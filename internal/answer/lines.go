@@ -2,13 +2,10 @@ package answer
 
 import (
 	"bytes"
-	"fmt"
-	"unicode"
-	"unicode/utf16"
-	"unicode/utf8"
 
 	"lockstep/internal/data/columnar"
 	"lockstep/internal/engine/expr"
+	"lockstep/internal/report/display"
 )
 
 // lines is a format with one line for each row.
@@ -26,14 +23,18 @@ func newLines(o Options, schema *columnar.Schema) *lines {
 	l, separator := &lines{Options: o, end: "\n"}, ","
 	switch o.Format {
 	case CSV:
-		l.appendTo = appendCSV
+		needsQuotes := [256]bool{',': true, '"': true, '\n': true, '\r': true}
+		for _, b := range []byte(";|\t") { // A reader would take these for the delimiter, if there is no comma.
+			needsQuotes[b] = len(schema.Fields) == 1
+		}
+		l.appendTo = func(dst, text []byte) []byte { return appendCSV(dst, text, &needsQuotes) }
 	case JSONL:
 		l.appendTo, l.null, l.end = func(dst, text []byte) []byte { return append(dst, text...) }, "null", "}\n"
 	default:
 		l.appendTo, l.null, separator = appendTSV, `\N`, "\t"
 	}
 	if raw := l.appendTo; o.Width > 0 {
-		l.appendTo = func(dst, text []byte) []byte { return appendVisible(dst, raw(nil, text)) }
+		l.appendTo = func(dst, text []byte) []byte { return display.AppendVisible(dst, raw(nil, text)) }
 	}
 	for i, f := range schema.Fields {
 		before := separator[:min(i, 1)]
@@ -65,13 +66,10 @@ func (l *lines) appendRows(dst []byte, columns []*expr.Texts, rows int) []byte {
 	return dst
 }
 
-var (
-	needsQuotes = [256]bool{',': true, '"': true, '\n': true, '\r': true}
-	tsvEscapes  = [256]byte{'\\': '\\', '\t': 't', '\n': 'n', '\r': 'r'}
-)
+var tsvEscapes = [256]byte{'\\': '\\', '\t': 't', '\n': 'n', '\r': 'r'}
 
 // appendCSV follows RFC 4180. It quotes the empty string, since a NULL is nothing at all.
-func appendCSV(dst, text []byte) []byte {
+func appendCSV(dst, text []byte, needsQuotes *[256]bool) []byte {
 	quotes := len(text) == 0
 	for _, b := range text {
 		quotes = quotes || needsQuotes[b]
@@ -91,25 +89,4 @@ func appendTSV(dst, text []byte) []byte {
 		}
 	}
 	return append(dst, text[start:]...)
-}
-
-// appendVisible escapes whatever a terminal might act on, and not show. JSON stays JSON.
-func appendVisible(dst, text []byte) []byte {
-	for len(text) > 0 {
-		r, size := utf8.DecodeRune(text)
-		switch {
-		case r == utf8.RuneError && size == 1:
-			dst = fmt.Appendf(dst, `\x%02X`, text[0])
-		case unicode.IsGraphic(r):
-			dst = append(dst, text[:size]...)
-		case r < utf8.RuneSelf && tsvEscapes[r] != 0:
-			dst = append(dst, '\\', tsvEscapes[r])
-		default:
-			for _, unit := range utf16.AppendRune(nil, r) {
-				dst = fmt.Appendf(dst, `\u%04x`, unit)
-			}
-		}
-		text = text[size:]
-	}
-	return dst
 }

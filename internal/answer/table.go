@@ -32,8 +32,8 @@ const (
 func (r *result) printTable(ctx context.Context, w io.Writer, width int) error {
 	g := grid{out: bufio.NewWriter(w), terminal: width, waiting: make([][]string, 2)}
 	for i, column := range r.columns {
-		g.waiting[0] = append(g.waiting[0], string(appendVisible(nil, []byte(r.Schema.Fields[i].Name))))
-		g.waiting[1] = append(g.waiting[1], string(appendVisible(nil, []byte(typeName(column)))))
+		g.waiting[0] = append(g.waiting[0], string(display.AppendVisible(nil, []byte(r.Schema.Fields[i].Name))))
+		g.waiting[1] = append(g.waiting[1], string(display.AppendVisible(nil, []byte(typeName(column)))))
 		g.toRight = append(g.toRight, column.Type.IsNumber())
 	}
 	s, err := r.newSpeller(false)
@@ -100,10 +100,10 @@ func cellsOf(columns []*expr.Texts, row int) []string {
 		switch text, present := column.At(row); {
 		case !present:
 			cells[i] = "NULL"
-		case string(text) == "NULL":
-			cells[i] = "'NULL'"
+		case strings.Trim(string(text), "'") == "NULL":
+			cells[i] = "'" + string(text) + "'"
 		default:
-			cells[i] = string(appendVisible(nil, text))
+			cells[i] = string(display.AppendVisible(nil, text))
 		}
 	}
 	return cells

@@ -1,8 +1,8 @@
 package expr
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"unicode/utf8"
 
 	"lockstep/internal/data/columnar"
@@ -30,12 +30,13 @@ type Printer struct {
 	t         Type
 	asJSON    bool
 	texts     Texts
+	opaques   map[string]opaque // by their Stored
 }
 
 // NewPrinter returns one that spells a flat value as a cast to VARCHAR does, and a nested one as JSON. With asJSON, all are JSON.
 func NewPrinter(e *Expr, input *columnar.Schema, asJSON bool) (*Printer, error) {
 	evaluator, err := Compile(e, input)
-	return &Printer{evaluator: evaluator, t: e.Type, asJSON: asJSON || e.Type.Kind.isNested()}, err
+	return &Printer{evaluator: evaluator, t: e.Type, asJSON: asJSON || e.Type.Kind.isNested(), opaques: map[string]opaque{}}, err
 }
 
 // Print spells the first rows of b. The result is valid until the next call.
@@ -48,18 +49,37 @@ func (p *Printer) Print(b *columnar.Batch, rows int) (*Texts, error) {
 			switch {
 			case v.isNull(i):
 			case p.asJSON:
-				t.data = appendAsJSON(t.data, v, i, &p.t)
+				t.data = p.appendAsJSON(t.data, v, i, &p.t)
 			case p.t.Kind == Varchar:
 				t.data = append(t.data, v.bytes(i)...)
 			default:
-				t.data = appendText(t.data, v, i, p.t)
+				t.data = p.appendFlat(t.data, v, i, &p.t)
 			}
 			t.ends, t.null = append(t.ends, len(t.data)), append(t.null, v.isNull(i))
 		}
 	})
 }
 
-func appendAsJSON(dst []byte, v *vector, i int, t *Type) []byte {
+func (p *Printer) opaque(t *Type) opaque {
+	o, known := p.opaques[string(t.Stored)]
+	if !known {
+		o = opaqueOf(*t)
+		p.opaques[string(t.Stored)] = o
+	}
+	return o
+}
+
+func (p *Printer) appendFlat(dst []byte, v *vector, i int, t *Type) []byte {
+	if t.Kind == Other && p.opaque(t).append != nil {
+		return p.opaque(t).append(dst, v.bytes(i))
+	}
+	return appendText(dst, v, i, *t)
+}
+
+// notFinite has JSON's strings for the floats that it has no number for.
+var notFinite = map[string]string{"inf": `"Infinity"`, "-inf": `"-Infinity"`, "nan": `"NaN"`, "-nan": `"NaN"`}
+
+func (p *Printer) appendAsJSON(dst []byte, v *vector, i int, t *Type) []byte {
 	switch k := t.Kind; {
 	case v.isNull(i):
 		return append(dst, "null"...)
@@ -68,13 +88,9 @@ func appendAsJSON(dst []byte, v *vector, i int, t *Type) []byte {
 			fail("the string %.100q is not UTF-8, which JSON cannot hold: cast it to BLOB, or write the result with --out", v.text(i))
 		}
 		return AppendJSONString(dst, v.text(i))
-	case k.isFloat() && !isFinite(v.floats()[i]): // JSON has no such numbers.
-		if f := v.floats()[i]; math.IsNaN(f) {
-			return append(dst, `"NaN"`...)
-		} else if f < 0 {
-			return append(dst, `"-Infinity"`...)
-		}
-		return append(dst, `"Infinity"`...)
+	case k.isFloat() && !isFinite(v.floats()[i]), k == Other && p.opaque(t).isNumber:
+		text := string(p.appendFlat(nil, v, i, t))
+		return append(dst, cmp.Or(notFinite[text], text)...)
 	case k == Decimal && t.Scale == t.Precision: // It would lack the zero before its point.
 		return appendText(dst, v, i, decimal(t.Precision+1, t.Scale))
 	case k == Boolean || k.isNumber():
@@ -82,18 +98,18 @@ func appendAsJSON(dst []byte, v *vector, i int, t *Type) []byte {
 	case k == Struct:
 		dst = append(dst, '{')
 		for m, name := range t.Names {
-			dst = appendAsJSON(append(AppendJSONString(appendComma(dst, m), name), ':'), v.children[m], i, &t.Children[m])
+			dst = p.appendAsJSON(append(AppendJSONString(appendComma(dst, m), name), ':'), v.children[m], i, &t.Children[m])
 		}
 		return append(dst, '}')
 	case k == List || k == Map: // A map is a list of keys and values, since a key can have any type.
 		dst = append(dst, '[')
 		for e := v.starts[i]; e < v.ends[i]; e++ {
-			dst = appendAsJSON(appendComma(dst, e-v.starts[i]), v.children[0], e, &t.Children[0])
+			dst = p.appendAsJSON(appendComma(dst, e-v.starts[i]), v.children[0], e, &t.Children[0])
 		}
 		return append(dst, ']')
 	}
 	var room [64]byte
-	return AppendJSONString(dst, string(appendText(room[:0], v, i, *t)))
+	return AppendJSONString(dst, string(p.appendFlat(room[:0], v, i, t)))
 }
 
 func appendComma(dst []byte, before int) []byte {

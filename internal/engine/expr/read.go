@@ -73,7 +73,7 @@ func (l *layout) reader(t Type, wanted map[int]bool) kernel {
 // isPlain reports whether a leaf's values are signed integers or doubles that need no conversion.
 func isPlain(l *columnar.Leaf) bool {
 	return (l.Physical == format.Int32 || l.Physical == format.Int64 || l.Physical == format.Double) &&
-		l.Kind != columnar.Uint && l.Kind != columnar.Other && l.Unit != nanosInMilli
+		l.Kind != columnar.Uint && kindOf(l) != Other && l.Unit != nanosInMilli
 }
 
 const nanosInMilli = 1e6

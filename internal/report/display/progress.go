@@ -154,7 +154,7 @@ func (p *Progress) Clear() {
 }
 
 func (p *Progress) log(text string) {
-	_ = p.print(time.Now().Format(time.TimeOnly) + " " + text + "\n")
+	_ = p.print(time.Now().Format(time.TimeOnly) + " " + string(appendVisible(nil, []byte(text), true)) + "\n")
 }
 
 func (p *Progress) print(text string) error {
