@@ -80,6 +80,13 @@ func (c *cutter) beginBED() error {
 		if len(cells) < leastBEDCells {
 			return flawAt(row.from, "the row has %d cells, and BED has at least %d: %q", len(cells), leastBEDCells, brief(row.of(c.text)))
 		}
+		if len(bytes.Trim(c.text[cells[0].to:row.to], "\t")) == 0 { // A spreadsheet gives a title all the tabs of a row.
+			if len(cells) == leastBEDCells && !bytes.Contains(cells[0].of(c.text), []byte{' '}) {
+				return flawAt(row.from, "the first row has no positions. If it is a title, put # before it, and otherwise move it down")
+			}
+			c.at, c.Header, c.leftOut = next, int64(next), c.linesBefore(next)
+			continue
+		}
 		start, end := cells[1].of(c.text), cells[2].of(c.text)
 		if c.Width = len(cells); isName(start) && isName(end) && !bytes.Equal(start, end) {
 			c.at, c.Header = next, int64(next)

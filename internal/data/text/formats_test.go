@@ -111,6 +111,8 @@ func TestFeaturesHaveTheColumnsOfTheirSpecifications(t *testing.T) {
 func TestOnlyTwoNamesMakeAHeaderOfBED(t *testing.T) {
 	check(t, []example{
 		{"t.bed", tabs("1   a\n1 5 9 b\n"), bed3 + " name:string / 1|~|~|a / 1|5|9|b"},
+		{"t.bed", tabs("Report   \n1 5 9 b\n"), bed3 + " name:string / 1|5|9|b"},
+		{"t.bed", tabs("1  \n1 5 9\n"), "error: line 1: the first row has no positions"},
 		{"t.bed", tabs("1 NA NA\n1 5 9\n"), `error: line 1: column "chromStart" has the value "NA"`},
 		{"t.bed", tabs("1 unplaced unplaced\n1 5 9\n"), `error: line 1: column "chromStart"`},
 		{"t.bed", tabs("chr start_hg38 end_hg38\n1 5 9\n"), bed3 + " / 1|5|9"},

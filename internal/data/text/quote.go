@@ -90,7 +90,7 @@ func (c *cutter) closingLater(from int) (int, error) {
 	}
 }
 
-//nolint:staticcheck // Each is a sentence that follows another.
+// Each of these is a sentence that follows another.
 var (
 	errEscapedQuote = errors.New("If a backslash escapes a quote here, " + advise("escape=backslash"))
 	errPlainQuote   = errors.New("If quotes are ordinary characters here, " + advise("quote=none"))
