@@ -98,6 +98,7 @@ Only the specification's own keys and `DS`, which 29 of those files use undeclar
 
 Of 74 variants of one CSV, three kinds needed work. Lines of spaces are now skipped, and a header of two rows asks for `skip`. The third has no right answer:
 `,,,` is a spreadsheet's empty row, and also how DuckDB writes a row of NULLs. It is taken for data if every column has a NULL in some other sampled row, and otherwise the job asks.
+[Comparing whole readings](comparing-readings-of-text.md) came later.
 A row of totals or of units is read as data, as DuckDB does. So is `1.250` with a point for thousands.
 
 ## Against the goals
