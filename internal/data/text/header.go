@@ -60,6 +60,9 @@ func (t *trial) recurs() bool {
 	})
 }
 
+// isValue reports whether a cell is more than text. A row with no such cell is not like others, and that is quick to see.
+func isValue(cell string) bool { return cellKinds.fitting([]byte(cell)) != asString }
+
 // cellKinds are the candidates for a cell.
 const cellKinds = anyKind &^ (asInt32 | asUUID)
 
@@ -128,7 +131,7 @@ func (o *cellObserver) decide(columns []kinds) error {
 	switch {
 	case o.header != nil:
 		isHeader = *o.header
-	case isHeader && o.trial.likeness(0) == likeRow && !first.isComment:
+	case isHeader && slices.ContainsFunc(first.cells, isValue) && !first.isComment && o.trial.likeness(0) == likeRow:
 		return flawAt(first.at, "the first row may be a header, but has numbers where the others do: %s, or #header=true", advise("header=false"))
 	case isHeader && !misfits && o.trial.recurs():
 		return flawAt(first.at, "the first row may be a header, but a later row has one of its values: %s, or #header=true", advise("header=false"))
