@@ -60,6 +60,7 @@ type File struct {
 	// FooterHash is of those bytes, and EndHash of the last FooterEnd of them.
 	FooterHash, EndHash uint64
 
+	skips     bool // see gate
 	extents   records
 	blanks    unique.Handle[string] // says which leaves have no values, and how that is known
 	held      []response            // see Hold
@@ -240,7 +241,7 @@ func (f *File) readFooter(ctx context.Context, series *Series) error {
 	}
 	f.Metadata, f.Writer = series.metadataOf(&footer), series.text(footer.CreatedBy)
 	extents, gate := newExtents(len(f.Schema.Leaves)), newGate(&footer)
-	f.FooterBytes, f.Footprint = length, int64(len(rest))
+	f.FooterBytes, f.Footprint, f.skips = length, int64(len(rest)), gate.skips
 	for i, encoded := range groups {
 		var group meta.RowGroup
 		err := encoded.Decode(&group)

@@ -25,6 +25,7 @@ type columnReader struct {
 	spareBlock  bool       // see repeatsIndexes
 	limited     bool       // by ReadOptions.PageBytes
 	row         *rowSize
+	auditor     *auditor
 	claim       claim
 	overhead    int // what it takes beside its pages, unless it is the Reader's only column
 
@@ -54,7 +55,9 @@ var errLevel = errors.New("a nesting level is out of range")
 func (c *columnReader) start(chunk *chunk, in *pageStream, fromStart bool) {
 	c.chunk, c.in, c.unopened, c.left, c.nextReps = chunk, in, chunk.slots, 0, nil
 	c.values, c.putOff, c.mayPutOff = nil, nil, !fromStart && in.links == nil
-	c.dictionary.release(c.leaf)
+	if c.dictionary.release(c.leaf); c.auditor != nil {
+		c.auditor.begin(chunk.statistics)
+	}
 }
 
 // mayWait reports whether its next rows may need bytes from the store.
@@ -240,6 +243,13 @@ func (c *columnReader) advance() error {
 		return errLevel
 	}
 	return nil
+}
+
+func (c *columnReader) readAudited(dst *columnar.Column, rows int) error {
+	if err := c.read(dst, rows); err != nil || c.auditor == nil {
+		return err
+	}
+	return c.auditor.check(dst, rows)
 }
 
 // read appends as many rows as ready allowed, or fewer.

@@ -51,7 +51,8 @@ type ReadOptions struct {
 	// because a batch is then valid only until the next call of Next or Close. Turn it on if none is kept. See journal/cpu-of-queries.md.
 	Lends bool
 
-	exact bool // never fetch the columns that lie between the chosen ones
+	exact   bool  // never fetch the columns that lie between the chosen ones
+	audited []int // see View.Auditing
 }
 
 func (o ReadOptions) withDefaults() ReadOptions {
@@ -133,6 +134,7 @@ func (r *Reader) makeColumns(wholePages bool) {
 	for i, leaf := range r.fetcher.leaves {
 		c := &r.columns[i]
 		c.row, c.limited, c.lends = &r.longRow, r.options.PageBytes > 0, r.options.Lends
+		c.auditor = r.auditorOf(leaf)
 		c.exact, c.spareBlock = isExact(f.Writer), repeatsIndexes(f.Writer)
 		c.leaf, c.claim.room, c.wholePage = &f.Schema.Leaves[leaf], r.room, min(largePage, room/len(r.columns)/2)
 		if len(r.columns) > 1 { // It adds up, and the columns can be read one at a time instead.
@@ -236,7 +238,7 @@ func (r *Reader) fillInSteps(b *columnar.Batch) error {
 		if err == nil {
 			r.longRow.taken = 0
 			// The columns of a single row share its limit, so they take turns.
-			err = r.pass(step > 1, func(c *columnReader, i int) error { return c.read(&b.Columns[i], step) })
+			err = r.pass(step > 1, func(c *columnReader, i int) error { return c.readAudited(&b.Columns[i], step) })
 		}
 		r.row += int64(step)
 		g := &r.fetcher.file.Groups[r.group]

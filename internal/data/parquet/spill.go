@@ -142,7 +142,7 @@ func (r *Reader) openSpilled(from, to int64) {
 	for i, b := range s.bands {
 		if bytes := b.bytesOf(from, to); bytes > 0 {
 			// The pages are our own, and small. The windows share the room that the file's had.
-			o.PageBytes, o.Near, o.Window = 0, false, max(int(float64(bytes)*min(float64(r.slabRoom()/2)/float64(all), 1)), 1)
+			o.audited, o.PageBytes, o.Near, o.Window = nil, 0, false, max(int(float64(bytes)*min(float64(r.slabRoom()/2)/float64(all), 1)), 1)
 			s.ahead[i] = b.file.read(r.fetcher.ctx, max(from, b.from)-b.from, min(to, b.to)-b.from, b.own, o)
 		}
 	}

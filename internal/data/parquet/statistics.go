@@ -12,7 +12,7 @@ func (v *View) Bounds(field int) []columnar.Bounds {
 		return all
 	}
 	converter := v.conversion.Converter([]int{field}, false)
-	if len(converter.Leaves) > 0 && v.File.extent(converter.Leaves[0]).inconsistent {
+	if len(converter.Leaves) > 0 && (!v.File.skips || v.File.extent(converter.Leaves[0]).inconsistent) {
 		return all
 	}
 	b := &columnar.Batch{Columns: []columnar.Column{{Leaf: &v.Schema.Leaves[f.First]}}}

@@ -67,12 +67,20 @@ var soundWriters = []struct {
 	{fastparquet, 2023, 0, nullCounts | signedBounds | floatBounds},
 }
 
+// newestTested is the last release of each of those whose statistics have been compared with its rows. Releases have broken
+// what earlier ones got right, so a later one's make no filter skip rows. They still tell types and calendars, or its files could be refused.
+var newestTested = map[string]struct{ major, minor int }{
+	"lockstep": {1, 0}, "parquet-cpp-arrow": {27, 0}, "parquet-mr": {1, 17}, "DuckDB": {2, 0}, oldPolars: {0, 0}, "Polars (python)": {2, 2},
+	"parquet-rs": {60, 3}, "datafusion": {56, 0}, "delta-rs": {1, 8}, "ClickHouse": {26, 12}, fastparquet: {2026, 11},
+}
+
 var writerAndVersion = lazy.Compile(`^(.*?) version (?:v|py-)?(\d+)\.(\d+)`)
 
 // A gate lets through those of one footer's statistics that are certain.
 type gate struct {
 	writer string // without its version
 	right  trust
+	skips  bool // a filter may leave out row groups by them
 }
 
 func newGate(footer *meta.Footer) gate {
@@ -87,6 +95,8 @@ func newGate(footer *meta.Footer) gate {
 			g.right |= w.right
 		}
 	}
+	newest := newestTested[g.writer]
+	g.skips = cmp.Or(cmp.Compare(major, newest.major), cmp.Compare(minor, newest.minor)) <= 0
 	// Polars took a string to equal its prefixes until the release that began to state the columns' orders.
 	if g.writer == oldPolars && len(footer.ColumnOrders) == 0 {
 		g.right &^= textBounds

@@ -2,6 +2,8 @@ package parquet
 
 import (
 	"encoding/binary"
+	"errors"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 
 	"lockstep/internal/data/columnar"
 	ct "lockstep/internal/data/columnar/columnartest"
+	"lockstep/internal/data/columnar/mem"
 	"lockstep/internal/data/columnar/safethrift"
 	"lockstep/internal/data/parquet/internal/meta"
 )
@@ -120,7 +123,7 @@ func TestNothingIsCertainIfTheWriterIsUnknownOrContradictsItself(t *testing.T) {
 	}{
 		"as written":               {func(*format.FileMetaData) {}, true},
 		"by delta-rs":              {by("delta-rs version py-1.8.0"), true},
-		"by a later Arrow":         {by("parquet-cpp-arrow version 100.0.0-SNAPSHOT"), true},
+		"by a later Arrow":         {by("parquet-cpp-arrow version 20.0.0-SNAPSHOT"), true},
 		"by nobody":                {by(""), false},
 		"by parquet-go":            {by("parquet-go version 18.4.0"), false},
 		"by an early Arrow":        {by("parquet-cpp-arrow version 9.0.0"), false},
@@ -185,4 +188,80 @@ func TestTheBoundsOfFastparquetsRequiredTimesAreNotTrusted(t *testing.T) {
 			t.Errorf("%+v has the bounds %q", test, s.greatest)
 		}
 	}
+}
+
+func TestAReleaseLaterThanAnyTestedMakesNoFilterSkipRows(t *testing.T) {
+	s, b := manyColumns(1, 100, 10)
+	data := write(t, s, WriteOptions{}, b)
+	for writer, skips := range map[string]bool{
+		"parquet-cpp-arrow version 27.0.1": true, "parquet-cpp-arrow version 28.0.0": false,
+		"parquet-mr version 1.17.2": true, "parquet-mr version 1.100.0": false, "DuckDB version v3.0.0": false,
+	} {
+		f := open(t, withFooter(t, data, func(m *format.FileMetaData) { m.CreatedBy = writer }))
+		view, err := f.View(s, nil)
+		if ct.Check(t, err); (view.Bounds(0)[0].Greatest != nil) != skips || !f.IsWithin(0, 0, 10) {
+			t.Errorf("the bounds of %s are %+v", writer, view.Bounds(0)[0])
+		}
+	}
+	for _, w := range soundWriters {
+		if _, ok := newestTested[w.name]; !ok {
+			t.Errorf("%s has no newest release", w.name)
+		}
+	}
+}
+
+// audit reads all of a file, and compares each field with its statistics.
+func audit(t *testing.T, f *File, o ReadOptions) error {
+	view, err := f.View(f.Schema, nil)
+	ct.Check(t, err)
+	fields := make([]int, len(f.Schema.Fields))
+	for i := range fields {
+		fields[i] = i
+	}
+	r := view.Auditing(fields).Read(t.Context(), 0, f.Rows, o)
+	defer r.Close()
+	for b := columnar.NewBatch(f.Schema); err == nil; {
+		err = r.Next(b)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func hasFalseBounds(t *testing.T, f *File) (isFalse bool) {
+	view, err := f.View(f.Schema, nil)
+	ct.Check(t, err)
+	for field := range f.Schema.Fields {
+		for i, g := range f.Groups {
+			ct.Check(t, eachBatch(f, g.First, g.First+g.Rows, ReadOptions{Fields: []int{field}}, func(b *columnar.Batch) {
+				isFalse = isFalse || firstOutside(&b.Columns[0], view.Bounds(field)[i]) >= 0
+			}))
+		}
+	}
+	return isFalse
+}
+
+func TestAnAuditPassesTrueStatisticsAndFindsThoseThatRealWritersGotWrong(t *testing.T) {
+	found := 0
+	for writer := range trustedOfWriters {
+		data, err := os.ReadFile("testdata/writers/" + writer + ".parquet")
+		ct.Check(t, err)
+		asTrusted := withFooter(t, data, func(m *format.FileMetaData) { m.CreatedBy = "parquet-mr version 1.17.0" })
+		for _, f := range []*File{open(t, data), open(t, asTrusted)} {
+			for _, o := range []ReadOptions{{}, {Encoded: true, BatchRows: 100}, {PageBytes: 100 << 10}} {
+				err := audit(t, f, o)
+				if isFalse := hasFalseBounds(t, f); isFalse != (err != nil) || isFalse && !strings.Contains(err.Error(), errFalseStatistics.Error()) {
+					t.Errorf("%s as %s: %v", writer, f.Writer, err)
+				}
+				found += mem.Bit(err != nil)
+			}
+		}
+	}
+	if found == 0 {
+		t.Error("no file has false statistics")
+	}
+	r := ct.Seeded(t)
+	s := ct.RandomSchema(t, r)
+	ct.Check(t, audit(t, open(t, write(t, s, WriteOptions{GroupBytes: 64 << 10}, ct.RandomBatch(r, s, 3000))), ReadOptions{Encoded: true}))
 }

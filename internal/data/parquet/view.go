@@ -41,7 +41,8 @@ type View struct {
 	Schema *columnar.Schema // the table's
 
 	conversion *columnar.Conversion
-	partial    bool // Select has left some fields out
+	partial    bool  // Select has left some fields out
+	audited    []int // leaves of the file: see Auditing
 }
 
 // View returns f as a part of a table with the schema s. Constants gives flat
@@ -105,7 +106,7 @@ type ViewReader struct {
 func (v *View) Read(ctx context.Context, from, to int64, o ReadOptions) *ViewReader {
 	converter := v.conversion.Converter(o.Fields, o.Encoded)
 	o = o.withDefaults()
-	o.exact = v.partial
+	o.exact, o.audited = v.partial, v.audited
 	o.BatchRows = max(1, min(o.BatchRows, o.BatchBytes/(1+converter.AddedBytes)))
 	r := &ViewReader{source: v.File, converter: converter, left: to - from, batchRows: int64(o.BatchRows)}
 	if len(converter.Leaves) > 0 {

@@ -22,6 +22,8 @@ type Opener struct {
 	Schema *columnar.Schema
 	// Members, if there are any, are all that is read of some of its structs: see parquet.View.Members. Set them before Table.Choose.
 	Members [][]int
+	// Audited are the fields of Schema by whose statistics row groups may have been skipped: see parquet.View.Auditing.
+	Audited []int
 
 	whole  *columnar.Schema
 	chosen []int
@@ -290,10 +292,10 @@ func (o *Opener) view(footer *parquet.File, f listing.File) (*parquet.View, erro
 	if err != nil {
 		return nil, err
 	}
-	if v = v.Without(f.Deleted); o.readsAll() {
-		return v, nil
+	if v = v.Without(f.Deleted); !o.readsAll() {
+		v = v.Select(o.chosen...).Members(o.Members)
 	}
-	return v.Select(o.chosen...).Members(o.Members), nil
+	return v.Auditing(o.Audited), nil
 }
 
 // Conflict returns how the table's files disagree on a field, which then cannot be read.

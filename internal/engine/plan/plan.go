@@ -34,6 +34,8 @@ type Table struct {
 	Own []byte `json:",omitempty"`
 	// Declared is its listing.Source.Declared, by which its columns are found in its files.
 	Declared string `json:",omitempty"`
+	// Skips says that its scan's filters have left out some row groups.
+	Skips bool `json:",omitempty"`
 	// Admitted says that none of its rows is refused for its size.
 	Admitted bool `json:",omitempty"`
 }

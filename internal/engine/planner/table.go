@@ -62,7 +62,7 @@ func (t *Table) choose(ctx context.Context, in *table.Table, whole *columnar.Sch
 		return err
 	}
 	t.Rows, t.RowBytes, t.Columns, t.Pruned = in.Rows, in.Bytes/float64(max(in.Rows, 1)), float64(len(in.Schema.Leaves)), in.Pruned > 0
-	t.Estimated, t.Fields = in.IsText(), make([]field, len(fields))
+	t.Skips, t.Estimated, t.Fields = t.Pruned, in.IsText(), make([]field, len(fields))
 	for i, f := range in.Schema.Fields {
 		if f.Nested {
 			t.Fields[i].Nested = f.End - f.First

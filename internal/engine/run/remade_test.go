@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -28,7 +29,6 @@ import (
 	"lockstep/internal/engine/planner"
 	"lockstep/internal/engine/split"
 	"lockstep/internal/exactjson"
-	workers "lockstep/internal/worker"
 	"lockstep/locksteptest"
 )
 
@@ -74,13 +74,18 @@ type borrowed struct {
 // reap does only one Filling of a round, on workers with so much memory.
 func reap(t *testing.T, round borrowed, task plan.Task, at int, memory int64) (all []harvest) {
 	next := func(_ context.Context, s *lockstep.Saved) (*lockstep.Plan, error) {
+		for _, state := range must(fs.Glob(os.DirFS(round.out), "_lockstep/*/state")) { // Its spools must lie beside what readers spill.
+			if s.Round == 0 {
+				must(0, os.CopyFS(filepath.Join(s.Out, state), os.DirFS(filepath.Join(round.out, state))))
+			}
+		}
 		all = must(lockstep.DecodeAll[harvest](s.Reports))
 		return &lockstep.Plan{Common: must(exactjson.Marshal(task)), Shares: round.Shares, Commit: s.Round > 0}, nil
 	}
 	fetch := func(ctx context.Context, r *lockstep.Round) error {
 		s := &rankRound{worker: new(worker), round: r, rank: int(r.Rank()), asker: ask.New(r)}
 		must(0, s.open())
-		s.setUp(workers.WithScratch(ctx, round.out))
+		s.setUp(ctx)
 		s.fetcher.Start()
 		r.Serve(s.asker.Serve)
 		var h harvest

@@ -92,7 +92,11 @@ func (sc *Scan) run(ctx context.Context, inputs []*Input, o Options) (err error)
 		if err != nil {
 			return markFatal(ctx, err, in.URL)
 		}
-		for _, span := range o.segments(view, in.Piece) {
+		spans := o.segments(view, in.Piece)
+		if o.Prune != nil && slices.Contains(o.Prune.MayPass(view), false) {
+			view = view.Auditing(o.Prune.Fields())
+		}
+		for _, span := range spans {
 			if err := out.add(ctx, in, view, span, o); err != nil {
 				return err
 			}

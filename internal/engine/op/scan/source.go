@@ -37,8 +37,13 @@ func Open(t *plan.Table, s *plan.Scan) (*Table, error) {
 			return nil, err
 		}
 	}
-	opened.Filter, err = where.Compile(s.Where, opened.Schema, own)
-	return opened, err
+	if opened.Filter, err = where.Compile(s.Where, opened.Schema, own); err != nil || !t.Skips {
+		return opened, err
+	}
+	if opened.Audited = opened.Filter.Fields(); s.Filter != nil {
+		opened.Audited = slices.Compact(slices.Sorted(slices.Values(append(opened.Audited, s.Filter.Columns()...))))
+	}
+	return opened, nil
 }
 
 // Limits bound the memory of one reading of a Source's rows.
