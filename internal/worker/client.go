@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -91,54 +92,69 @@ func (c *coordinatorClient) connect(ctx context.Context) (*control.Welcome, erro
 }
 
 func (c *coordinatorClient) search(ctx context.Context) (*control.Welcome, error) {
-	search, cancel := context.WithTimeoutCause(ctx, orphanedAfter, errOrphaned)
-	defer cancel()
-	search, giveUp := context.WithCancelCause(search)
-	dialers := &dialers{client: c, dialed: make(chan *controlConn)}
-	defer dialers.Wait()
+	conn, down, err := c.awaitAnswer(ctx)
+	switch {
+	case conn == nil:
+		return nil, err
+	case down.Ahead != nil:
+		return nil, c.awaitPlan(ctx, conn, down.Ahead)
+	case down.Welcome == nil && !down.Wait:
+		socket.Reset(conn.tcp)
+		return nil, dismissed(down)
+	}
+	c.epoch, c.arrived = down.Epoch, cmp.Or(c.arrived, time.Now())
+	c.remember(down.Revocations)
+	c.use(ctx, conn)
+	return down.Welcome, nil
+}
+
+// awaitAnswer dials until a coordinator that is in charge answers a hello. It returns no connection and no error if the existing one is heard first.
+func (c *coordinatorClient) awaitAnswer(ctx context.Context) (*controlConn, control.Down, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	d := newDialers(c)
+	defer d.Wait()
 	defer giveUp(nil)
-	dialers.start(search, giveUp)
-	for {
+	d.start(ctx, giveUp)
+	for began, polls := time.Now(), time.Tick(pollInterval); ; {
 		select {
-		case <-search.Done():
-			return nil, context.Cause(search)
-		case <-time.After(pollInterval):
-			if heard, _ := c.current().state(); heard {
-				return nil, nil
-			}
-		case conn := <-dialers.dialed:
-			// An answer that is arriving may outlast the search.
-			down, err := c.sendHello(ctx, conn)
-			if err == nil && down.Ahead != nil {
-				giveUp(errPlanned)
-				return nil, c.awaitPlan(ctx, conn, down.Ahead)
-			}
-			inCharge := err == nil && down.Epoch >= c.epoch
-			if inCharge && (down.Welcome != nil || down.Wait) {
-				c.epoch, c.arrived = down.Epoch, cmp.Or(c.arrived, time.Now())
-				c.remember(down.Revocations)
-				c.use(ctx, conn)
-				return down.Welcome, nil
-			}
-			socket.Reset(conn.tcp)
-			if inCharge {
-				return nil, dismissed(down)
-			}
+		case <-ctx.Done():
+			return nil, control.Down{}, context.Cause(ctx)
+		case a := <-d.answers:
+			return a.conn, a.down, nil
+		case <-polls:
+		}
+		switch heard, _ := c.current().state(); {
+		case d.hellos.expectAnswer(): // Its coordinator drops the existing connection, and a long answer may outlast the search.
+		case heard:
+			return nil, control.Down{}, nil
+		case time.Since(began) > orphanedAfter:
+			return nil, control.Down{}, errOrphaned
 		}
 	}
 }
 
-// awaitPlan returns errPlanned when the coordinator hangs up, and errOrphaned if it falls silent.
+// awaitPlan returns errPlanned when the coordinator hangs up or the way to it is lost, and errOrphaned if it falls silent.
 func (c *coordinatorClient) awaitPlan(ctx context.Context, conn *controlConn, ahead *control.Ahead) error {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer socket.Reset(conn.tcp)
 	planning, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	context.AfterFunc(planning, func() { socket.Reset(conn.tcp) })
 	c.ahead(planning, ahead)
-	for {
-		silence := time.AfterFunc(orphanedAfter, func() { end(errOrphaned) })
-		_, err := conn.receive(conn.tls)
-		if silence.Stop(); err != nil {
-			return cmp.Or(context.Cause(planning), errPlanned)
+	reading.Go(func() {
+		_, _ = io.Copy(io.Discard, conn.tls) // The rest only says that the coordinator is alive.
+		end(errPlanned)
+	})
+	for polls := time.Tick(pollInterval); ; {
+		select {
+		case <-planning.Done():
+			return context.Cause(planning)
+		case <-polls:
+		}
+		if data, unanswered, _ := conn.silence(); data > orphanedAfter {
+			end(errOrphaned)
+		} else if unanswered >= redialAfter {
+			end(errPlanned)
 		}
 	}
 }
@@ -182,11 +198,14 @@ func (c *coordinatorClient) sendHello(ctx context.Context, conn *controlConn) (d
 	if err := wire.WriteMessage(conn.tls, hello); err != nil {
 		return down, err
 	}
-	return conn.receive(socket.PatientReader{Conn: conn.tls, Timeout: stallTimeout})
+	defer conn.showLife()() // Nothing else would find out that the answer has no way back.
+	err = wire.ReadMessage(conn.tls, control.MaxMessage, &down)
+	return down, err
 }
 
 // use makes conn the current connection.
 func (c *coordinatorClient) use(ctx context.Context, conn *controlConn) {
+	_ = conn.tcp.SetKeepAlive(false) // Heartbeats test the path from now on.
 	c.mu.Lock()
 	old, outcome := c.conn, c.outcome
 	c.conn = conn
@@ -198,7 +217,7 @@ func (c *coordinatorClient) use(ctx context.Context, conn *controlConn) {
 	c.readers.Go(func() {
 		defer close(conn.broken)
 		for {
-			down, err := conn.receive(conn.tls)
+			down, err := conn.receive()
 			if err != nil {
 				return
 			}
@@ -228,22 +247,6 @@ func (c *coordinatorClient) current() *controlConn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.conn
-}
-
-// state reports whether messages are arriving from the coordinator, and whether its
-// kernel acknowledges ours. It asks our kernel, so that a worker that is short of
-// CPU does not think itself cut off.
-func (conn *controlConn) state() (heard, pathWorks bool) {
-	if conn == nil {
-		return false, false
-	}
-	select {
-	case <-conn.broken:
-		return false, false
-	default:
-		data, unanswered, err := conn.silence()
-		return err == nil && data < redialAfter, err == nil && unanswered < redialAfter
-	}
 }
 
 // stayConnected reconnects whenever the coordinator falls silent, until ctx ends or

@@ -63,16 +63,46 @@ func (conn *controlConn) silence() (data, unanswered time.Duration, err error) {
 	return data, unanswered, err
 }
 
-// receive reads the next message from in, which reads from conn. While a long one arrives
-// it tells the coordinator so, since a worker sends no heartbeat until it has its Welcome.
-func (conn *controlConn) receive(in io.Reader) (down control.Down, err error) {
+// state reports whether messages are arriving from the coordinator, and whether its
+// kernel acknowledges ours. It asks our kernel, so that a worker that is short of
+// CPU does not think itself cut off.
+func (conn *controlConn) state() (heard, pathWorks bool) {
+	if conn == nil {
+		return false, false
+	}
+	select {
+	case <-conn.broken:
+		return false, false
+	default:
+		data, unanswered, err := conn.silence()
+		return err == nil && data < redialAfter, err == nil && unanswered < redialAfter
+	}
+}
+
+// isWorthWaitingFor reports whether the other end's kernel answers, and its process has sent something within patience.
+func (conn *controlConn) isWorthWaitingFor(patience time.Duration) bool {
+	if _, pathWorks := conn.state(); !pathWorks {
+		return false
+	}
+	data, _, _ := conn.silence()
+	return data < patience
+}
+
+// receive reads the next message.
+func (conn *controlConn) receive() (down control.Down, err error) {
 	var first [1]byte
-	if _, err := io.ReadFull(in, first[:]); err != nil {
+	if _, err := io.ReadFull(conn.tls, first[:]); err != nil {
 		return down, err
 	}
+	defer conn.showLife()()
+	err = wire.ReadMessage(io.MultiReader(bytes.NewReader(first[:]), conn.tls), control.MaxMessage, &down)
+	return down, err
+}
+
+// showLife tells the coordinator that a message is awaited, until stop is called. A worker sends no heartbeat before it has its Welcome.
+func (conn *controlConn) showLife() (stop func()) {
 	received := make(chan struct{})
-	defer close(received)
-	defer time.AfterFunc(control.HeartbeatInterval, func() {
+	timer := time.AfterFunc(control.HeartbeatInterval, func() {
 		for control.Write(conn.tls, control.Up{Receiving: true}) == nil {
 			select {
 			case <-received:
@@ -81,7 +111,9 @@ func (conn *controlConn) receive(in io.Reader) (down control.Down, err error) {
 			}
 		}
 		socket.Reset(conn.tcp)
-	}).Stop()
-	err = wire.ReadMessage(io.MultiReader(bytes.NewReader(first[:]), in), control.MaxMessage, &down)
-	return down, err
+	})
+	return func() {
+		timer.Stop()
+		close(received)
+	}
 }

@@ -28,7 +28,7 @@ func dialFakeCoordinator(t *testing.T) (*coordinatorClient, *controlConn, *tls.C
 		accepted <- conn
 	}()
 	c := &coordinatorClient{credential: *deployment.Worker(1, 0, 1), inbox: make(chan control.Down, 1), revocations: control.Revocations{}}
-	conn := it.Must(c.connectBy(t.Context(), way{address: listener.Addr().String()}, ""))
+	conn := it.Must(c.connectBy(t.Context(), way{address: listener.Addr().String()}, "", make(chan *controlConn, 1)))
 	if err := conn.shakeHands(t.Context()); err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"lockstep/internal/proto/control"
@@ -129,9 +130,12 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 		if !m.holdBack(c, hello, caller) {
 			refusal = m.redeemTicket(hello.Peer, worker)
 		}
+	case !caller.Certified:
+		m.learnMemory(hello)
+		refusal = m.answerAgain(worker)
 	case m.isRank(hello.Rank):
 		m.learnMemory(hello)
-		refusal = m.readmit(hello, worker, caller.Certified)
+		refusal = m.readmit(hello, worker)
 	default:
 		refusal = ticketSpent
 	}
@@ -200,16 +204,33 @@ func (m *Machine) redeemTicket(ticket wire.Peer, worker holder) (refusal string)
 	return ""
 }
 
+// answerAgain takes the new connection of a worker that has not had the answer to its first hello, or says why not.
+// It is known by its key, since it may have been given another rank than its ticket names, or none.
+func (m *Machine) answerAgain(worker holder) (refusal string) {
+	if r := slices.IndexFunc(m.ranks, func(s rankState) bool { return s.incarnation != 0 && bytes.Equal(s.key, worker.key) }); r >= 0 {
+		m.hangUp(&m.ranks[r])
+		m.welcome(wire.Rank(r), worker.conn)
+		return ""
+	}
+	i := slices.IndexFunc(m.spares.waiting, func(spare holder) bool { return bytes.Equal(spare.key, worker.key) })
+	if i < 0 {
+		return ticketSpent
+	}
+	spare := &m.spares.waiting[i]
+	m.do(Hangup{spare.conn})
+	spare.conn = worker.conn
+	m.sendTo(spare, control.Down{Wait: true})
+	return ""
+}
+
 // readmit takes back a worker that has had a rank, from this coordinator or an earlier one, or says why not.
-func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (refusal string) {
+func (m *Machine) readmit(hello control.Hello, worker holder) (refusal string) {
 	claim := hello.Peer
 	r, s := claim.Rank, &m.ranks[claim.Rank]
 	switch {
 	case claim.Incarnation == s.incarnation && bytes.Equal(s.key, worker.key):
 		m.hangUp(s)
 		m.welcome(r, worker.conn)
-	case !certified:
-		return ticketSpent
 	case claim.Incarnation < s.floor || claim.Incarnation <= s.incarnation:
 		return "it has been replaced"
 	case m.log.Attempt.Before(hello.Attempt), hello.Opener != "" && hello.Opener != m.log.OpenerOf(hello.Attempt):

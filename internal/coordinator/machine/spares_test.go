@@ -188,3 +188,19 @@ func TestAFullSchedulerIsGivenOnlyAFewSpares(t *testing.T) {
 		t.Errorf("%d launches, ended for %q", launches, reason)
 	}
 }
+
+func TestAWorkerWhoseAnswerWasLostGetsItOnANewConnection(t *testing.T) {
+	s := launchHarness(t, 2, 1)
+	tickets := []wire.Peer{FirstHolder(0), FirstHolder(2), FirstHolder(1)} // Its own rank, another, and none.
+	for i, ticket := range tickets {
+		s.show(Conn(i+1), ticket)
+	}
+	s.Actions = nil
+	for i, ticket := range tickets {
+		s.Hello(Conn(i+11), helloOf(ticket.Rank, ticket.Incarnation), Caller{Key: fmt.Append(nil, i+1)})
+		s.Closed(Conn(i+1), false)
+	}
+	s.expect("start 1.0 on 11, start 1.0 on 12, wait on 13")
+	s.Closed(11, true)
+	s.expect("evicted 0, start 1.0 on 13, launched -1")
+}

@@ -8,7 +8,7 @@ import (
 )
 
 // Silence asks the kernel how long ago data last arrived on c, and for how long its
-// retransmissions have gone unacknowledged. A timer in a goroutine would be
+// retransmissions or keep-alives have gone unacknowledged. A timer in a goroutine would be
 // misled by a shortage of CPU. The first result does not grow when this process
 // is short of it, and the second not even when the other end is.
 func Silence(c *net.TCPConn) (data, unanswered time.Duration, err error) {
@@ -29,7 +29,7 @@ func Silence(c *net.TCPConn) (data, unanswered time.Duration, err error) {
 	excused := 4 * time.Duration(info.Rtt) * time.Microsecond
 	since := func(ms uint32) time.Duration { return max(time.Duration(ms)*time.Millisecond-excused, 0) }
 	data = since(info.Last_data_recv)
-	if info.Retransmits > 0 {
+	if info.Retransmits > 0 || info.Probes > 1 { // One keep-alive may still be on its way.
 		unanswered = min(data, since(info.Last_ack_recv))
 	}
 	return data, unanswered, nil
