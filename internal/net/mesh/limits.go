@@ -46,7 +46,7 @@ const (
 	maxDistance   = 3  // links in a multi-hop route: symmetric, cone, cone, symmetric
 	relayAfter    = 1500 * time.Millisecond
 	relayLimit    = 30 * time.Second
-	relayTimeout  = 8 * relay.Heartbeat
+	relayTimeout  = relay.Timeout
 	refuseAfter   = 10 * time.Second // with RequireDirect
 
 	// Going through the store.
@@ -62,6 +62,8 @@ const (
 	slowAfter                    = 200 * time.Millisecond // on top of the store's round trip
 	tunnelAfter                  = 500 * time.Millisecond // the same for making a tunnel
 	slowFor                      = time.Minute
+	// A route that carries no data, but only grants and the like, need not be quick. It is timed seldom, and only to find that it is dead.
+	signalGap, deadAfter = time.Second, 5 * time.Second
 
 	// Reporting neighbours as unreachable.
 	reportInterval = checkInterval

@@ -65,10 +65,11 @@ type overflow struct {
 
 // leg is what is known of the indirect route to one neighbour.
 type leg struct {
-	used    bool  // by data, since the last Timing frame
-	timed   *link // on which one has left, until it is answered
-	timedAt moment
-	overdue bool
+	// Since the last Timing frame, used says that the route has carried data, and signalled other frames of streams or calls.
+	used, signalled bool
+	timed           *link // on which one has left, until it is answered
+	timedAt, dueAt  moment
+	overdue         bool
 }
 
 func newOverflow(c *clock, r *roster, routes *routeTable, config Config) *overflow {
@@ -180,16 +181,26 @@ func (o *overflow) takes(p *peer, f *routedFrame) bool {
 	}
 	taken := why != "" && (!onlyBulk || o.now < o.bulkUntil)
 	switch {
-	case !f.Kind.HasData():
-	case taken:
+	case taken && f.Kind.HasData():
 		if last := o.why.Load(); last == nil || *last != why { // A partition first looks like a slow forwarder.
 			o.why.Store(new(why))
 		}
+	case taken, f.Kind >= wire.FirstLinkKind:
 	case f.source == nil || f.source.peer.axis != p.axis: // Otherwise the rank before this one times the route.
-		o.legs[p.index].used = true
-		o.timer.setBy(o.now + timingGap)
+		o.noteUse(&o.legs[p.index], f.Kind)
 	}
 	return taken
+}
+
+// noteUse sees that a Timing frame follows one of some kind.
+func (o *overflow) noteUse(g *leg, kind wire.Kind) {
+	if kind.HasData() {
+		g.used, g.dueAt = true, min(g.dueAt, o.now+timingGap+slowAfter+o.store.RoundTrip)
+		o.timer.setBy(o.now + timingGap)
+	} else {
+		g.signalled = true
+		o.timer.setBy(o.now + signalGap)
+	}
 }
 
 func (o *overflow) spend(bytes int) {
@@ -249,27 +260,33 @@ func (o *overflow) awaitsSlowRelay(p *peer) bool {
 	return o.now > since+tunnelAfter+o.store.RoundTrip
 }
 
-// time sends a Timing frame after the data on p's route, or finds that the last is overdue.
+// time sends a Timing frame after what p's route has carried, or finds that the last is overdue.
 func (o *overflow) time(p *peer) {
 	g, l := &o.legs[p.index], o.routes.best(p)
-	switch due, next := g.timedAt+slowAfter+o.store.RoundTrip, g.timedAt+timingGapPerPeer*time.Duration(len(o.legs)); {
+	next, limit := g.timedAt+timingGapPerPeer*time.Duration(len(o.legs)), slowAfter
+	if !g.used {
+		next, limit = next+signalGap, deadAfter
+	}
+	switch {
 	case l == nil || l == o.routes.direct(p) || g.timed != nil && g.timed != l:
 		*g = leg{}
 	case g.overdue:
 		o.slowUntil[carrier(l)] = o.now + slowFor
-	case g.timed != nil && o.now >= due:
+	case g.timed != nil && o.now >= g.dueAt:
 		o.shun(carrier(l))
 	case g.timed != nil:
-		o.timer.setBy(due)
-	case g.used && o.now < next:
+		o.timer.setBy(g.dueAt)
+	case !g.used && !g.signalled:
+	case o.now < next:
 		o.timer.setBy(next)
-	case g.used:
-		o.beginTiming(p)
+	default:
+		o.beginTiming(p, limit)
 	}
 }
 
-func (o *overflow) beginTiming(p *peer) {
-	o.legs[p.index] = leg{timed: o.routes.best(p), timedAt: o.now}
+// beginTiming allows the answer limit, on top of the store's round trip.
+func (o *overflow) beginTiming(p *peer, limit time.Duration) {
+	o.legs[p.index] = leg{timed: o.routes.best(p), timedAt: o.now, dueAt: o.now + limit + o.store.RoundTrip}
 	o.sendTiming(p.Peer, wire.AckRequest)
 	o.timer.setBy(o.now + timingGap)
 }
@@ -285,7 +302,7 @@ func (o *overflow) shun(slow any) {
 			continue
 		}
 		if g.timed == nil {
-			o.beginTiming(p)
+			o.beginTiming(p, slowAfter)
 		}
 		g.overdue = true
 		o.lost(p)

@@ -42,3 +42,33 @@ func TestALateRouteIsWaitedForAsLongAsTheStoreWouldTake(t *testing.T) {
 		}
 	}
 }
+
+func TestARouteThatCarriesOnlyGrantsIsGivenUpIfItNeverAnswers(t *testing.T) {
+	// leftAfter returns when frames of some kinds, sent in turn, first go through the store.
+	leftAfter := func(answers bool, kinds ...wire.Kind) time.Duration {
+		n := storingNode(t, time.Second)
+		p, o := n.roster.neighbour(1), n.overflow
+		n.routes.setMultiHop(p, &link{peer: n.roster.neighbour(2)})
+		o.lost, o.send = func(*peer) {}, func(routedFrame) {}
+		for ; n.now < time.Minute; n.now += checkInterval {
+			if o.takes(p, &routedFrame{Frame: wire.Frame{Kind: kinds[min(int(n.now/(2*signalGap)), len(kinds)-1)]}}) {
+				break
+			}
+			if o.time(p); answers {
+				o.onTiming(&wire.Frame{Kind: wire.Timing, Flags: wire.Fin, From: p.Peer})
+			}
+		}
+		return n.now
+	}
+	for _, kind := range []wire.Kind{wire.Grant, wire.Offer, wire.Query} {
+		if after := leftAfter(false, kind); after < deadAfter || after > 2*deadAfter {
+			t.Errorf("frames of kind %d left a dead route after %v", kind, after)
+		}
+		if after := leftAfter(true, kind); after < time.Minute {
+			t.Errorf("frames of kind %d left a sound route after %v", kind, after)
+		}
+	}
+	if after := leftAfter(false, wire.Grant, wire.Data); after >= deadAfter {
+		t.Errorf("data waited until %v behind the timing of a grant", after)
+	}
+}

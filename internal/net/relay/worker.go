@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/net/listener"
+	"lockstep/internal/net/socket"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 )
@@ -16,6 +18,8 @@ const (
 	Heartbeat = time.Second
 	// heartbeatInterval is shorter, since a gateway may drop a mapping after one second.
 	heartbeatInterval = Heartbeat / 2
+	// Timeout is how long either end may go unheard before the other gives the connection up.
+	Timeout = 8 * Heartbeat
 
 	// maxQueue is the bytes waiting for one worker at which its senders wait.
 	maxQueue = 256 << 10
@@ -101,6 +105,10 @@ func (w *worker) write() {
 		case <-w.wake:
 		case <-heartbeat.C:
 			batch = nil // an idle connection keeps no buffers
+			// The worker cannot say that it has lost its way here, and its partners would send into the void.
+			if _, unanswered, _ := socket.Silence(listener.TCP(w.conn)); unanswered > Timeout {
+				return
+			}
 		}
 		w.mu.Lock()
 		batch, w.queue = w.queue, batch[:0]
