@@ -63,7 +63,9 @@ func (x *Exchange) up(ctx context.Context, root wire.Rank, combine func(children
 	}
 	parent, children := tree(x.self, root, x.ranks)
 	err = x.pass(ctx, children, parent, func(values [][]byte) ([][]byte, error) {
-		value = combine(values)
+		if value = combine(values); len(parent) == 0 {
+			return nil, nil
+		}
 		return [][]byte{bytes.Clone(value)}, nil // combine may use its buffer again
 	})
 	return value, err
@@ -80,29 +82,38 @@ func (x *Exchange) down(ctx context.Context, root wire.Rank, atRoot []byte, spli
 	})
 }
 
-// Broadcast returns root's data at every rank. Its size goes down the tree, and
-// the data with it, unless that is large enough for the ring.
+// Broadcast returns root's data at every rank.
 func (x *Exchange) Broadcast(ctx context.Context, root wire.Rank, data []byte) ([]byte, error) {
+	got, err := x.broadcast(ctx, root, pieces{data})
+	if x.self == root {
+		return data, err
+	}
+	return got, err
+}
+
+// broadcast returns root's data at the other ranks. Its size goes down the tree, and
+// the data with it, unless that is large enough for the ring.
+func (x *Exchange) broadcast(ctx context.Context, root wire.Rank, data pieces) (got []byte, err error) {
 	var message []byte
-	size := len(data)
+	size := data.size()
 	if x.self == root {
 		message = binary.AppendUvarint(nil, uint64(size))
 		if !x.worthTheRing(size) {
-			message = append(message, data...)
+			message = slices.Concat(append(pieces{message}, data...)...)
 		}
 	}
-	err := x.down(ctx, root, message, func(message []byte, children []wire.Rank) ([][]byte, error) {
+	err = x.down(ctx, root, message, func(message []byte, children []wire.Rank) ([][]byte, error) {
 		stated, n := binary.Uvarint(message)
 		if n <= 0 {
 			return nil, errMixedCollectives
 		}
 		if x.self != root {
-			size, data = int(stated), bytes.Clone(message[n:])
+			size, got = int(stated), bytes.Clone(message[n:])
 		}
 		return slices.Repeat([][]byte{message}, len(children)), nil
 	})
 	if err != nil {
-		return data, err
+		return nil, err
 	}
 	if x.worthTheRing(size) {
 		return x.broadcastOnRing(ctx, root, data, size)
@@ -111,29 +122,34 @@ func (x *Exchange) Broadcast(ctx context.Context, root wire.Rank, data []byte) (
 	// sizes from two of root's workers would number all later ones differently.
 	x.open(nil)
 	x.end(nil)
-	return data, nil
+	return got, nil
 }
 
 // Scatter returns each rank's element of root's parts.
-func (x *Exchange) Scatter(ctx context.Context, root wire.Rank, parts [][]byte) (own []byte, err error) {
-	var all []byte
-	for i := 0; x.self == root && i < x.ranks; i++ {
-		all = pack(all, parts[(i+int(root))%x.ranks])
+func (x *Exchange) Scatter(ctx context.Context, root wire.Rank, parts [][]byte) ([]byte, error) {
+	if err := x.checkRank(root); err != nil {
+		return nil, err
 	}
-	err = x.down(ctx, root, all, func(subtree []byte, children []wire.Rank) ([][]byte, error) {
-		own, subtree, err = unpack(subtree)
-		shares, child := make([][]byte, len(children)), -1
-		for r := int(x.self) + 1; len(subtree) > 0; r++ {
-			if child+1 < len(children) && int(children[child+1]) == r%x.ranks {
-				child++
-			}
-			var part []byte
-			part, subtree, err = unpack(subtree)
-			shares[child] = pack(shares[child], part)
+	parent, children := tree(x.self, root, x.ranks)
+	subtree, err := x.takeLists(ctx, parent)
+	if err != nil {
+		return nil, err
+	}
+	if x.self == root {
+		subtree = slices.Concat(parts[root:x.ranks], parts[:root])
+		subtree[0] = append([]byte{}, subtree[0]...)
+	}
+	for _, child := range slices.Backward(children) { // The last has the largest subtree.
+		first := (int(child-x.self) + x.ranks) % x.ranks
+		if first >= len(subtree) {
+			return nil, errMixedCollectives
 		}
-		return shares, err
-	})
-	return bytes.Clone(own), err
+		if err := x.putList(ctx, child, subtree[first:]); err != nil {
+			return nil, err
+		}
+		subtree = subtree[:first]
+	}
+	return subtree[0], nil
 }
 
 // Reduce folds every rank's data in rank order, starting at root. Only root
@@ -195,11 +211,21 @@ func (x *Exchange) Barrier(ctx context.Context) error {
 
 // Gather returns every rank's data, by rank, at root.
 func (x *Exchange) Gather(ctx context.Context, root wire.Rank, data []byte) ([][]byte, error) {
-	packed, err := x.Reduce(ctx, root, pack(nil, data), concatenate)
-	if err != nil || x.self != root {
+	if err := x.checkRank(root); err != nil {
 		return nil, err
 	}
-	return x.unpackAll(packed, root)
+	parent, children := tree(x.self, root, x.ranks)
+	below, err := x.takeLists(ctx, children)
+	switch {
+	case err != nil:
+		return nil, err
+	case x.self != root:
+		return nil, x.putList(ctx, parent[0], slices.Insert(below, 0, data))
+	case len(below) != x.ranks-1:
+		return nil, errMixedCollectives
+	}
+	wrap := len(below) - int(root) // The ranks before root come last.
+	return slices.Concat(below[wrap:], [][]byte{append([]byte{}, data...)}, below[:wrap]), nil
 }
 
 // GatherEach gathers parts[i] at roots[i]. Parts go straight there: trees with
@@ -245,38 +271,17 @@ func (x *Exchange) GatherEach(ctx context.Context, roots []wire.Rank, parts [][]
 
 // AllGather is Gather with the result at every rank.
 func (x *Exchange) AllGather(ctx context.Context, data []byte) ([][]byte, error) {
-	packed, err := x.AllReduce(ctx, pack(nil, data), concatenate)
+	values, err := x.Gather(ctx, 0, data)
 	if err != nil {
 		return nil, err
 	}
-	return x.unpackAll(packed, 0)
+	packed, err := x.broadcast(ctx, 0, packList(values))
+	if err != nil || x.self == 0 {
+		return values, err
+	}
+	return unpackList(packed, x.ranks)
 }
 
 func concatenate(a, b []byte) []byte { return append(a, b...) }
 
-func (x *Exchange) unpackAll(packed []byte, first wire.Rank) (values [][]byte, err error) {
-	values = make([][]byte, x.ranks)
-	for i := range values {
-		values[(i+int(first))%x.ranks], packed, err = unpack(packed)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return values, nil
-}
-
 var errMixedCollectives = errors.New("the ranks are not all in the same collective")
-
-// pack appends a value with its length in front.
-func pack(b, value []byte) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(value))), value...)
-}
-
-func unpack(b []byte) (value, rest []byte, err error) {
-	size, n := binary.Uvarint(b)
-	if n <= 0 || size > uint64(len(b)-n) {
-		return nil, nil, errMixedCollectives
-	}
-	end := n + int(size)
-	return b[n:end:end], b[end:], nil
-}

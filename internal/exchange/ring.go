@@ -55,34 +55,28 @@ func (x *Exchange) receive(ctx context.Context, size int, take func(offset int, 
 	return nil
 }
 
-// broadcastOnRing returns root's data, whose size all ranks know.
-func (x *Exchange) broadcastOnRing(ctx context.Context, root wire.Rank, data []byte, size int) ([]byte, error) {
+// broadcastOnRing returns root's data, whose size all ranks know, at the other ranks.
+func (x *Exchange) broadcastOnRing(ctx context.Context, root wire.Rank, data pieces, size int) ([]byte, error) {
 	behind := x.behind()
-	forward := func(offset int, batch []byte) error {
-		if behind(-1) == root {
+	isLast := behind(-1) == root
+	if x.self == root {
+		if x.open(nil); isLast {
+			return nil, nil
+		}
+		return nil, x.putPieces(ctx, behind(-1), data, x.batchSize(size))
+	}
+	x.open([]wire.Rank{behind(1)})
+	got := make([]byte, size)
+	err := x.receive(ctx, size, func(offset int, batch []byte) error {
+		if copy(got[offset:], batch); isLast {
 			return nil
 		}
 		return x.put(ctx, behind(-1), batch, offset+len(batch) == size)
-	}
-	if x.self == root {
-		x.open(nil)
-		for offset, step := 0, x.batchSize(size); offset < size; offset += step {
-			if err := forward(offset, bytes.Clone(data[offset:min(offset+step, size)])); err != nil {
-				return nil, err
-			}
-		}
-		return data, nil
-	}
-	x.open([]wire.Rank{behind(1)})
-	data = make([]byte, size)
-	err := x.receive(ctx, size, func(offset int, batch []byte) error {
-		copy(data[offset:], batch)
-		return forward(offset, batch)
 	})
 	if err == nil {
 		_, err = x.drain(ctx) // A replacement may send the stream's end apart.
 	}
-	return data, err
+	return got, err
 }
 
 // Array is one rank's side of a reduction element by element.
