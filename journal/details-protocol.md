@@ -203,7 +203,7 @@ each take up to a receive buffer. Two of each are let through however large they
 | What happens | Noticed by | What follows |
 |---|---|---|
 | A worker exits or is killed | Its connection closes | A replacement runs the step; its peers offer it their streams again, and accept its streams from where its predecessor stopped. Or it [leaves its work to others](#work-that-changes-rank) |
-| It has crashed, or was killed for its memory | A lab host says so when asked. On Lambda, any connection that closes before the deadline is taken for that | The same, and it is counted |
+| It has crashed, or was killed for its memory | A lab host says so when asked. On Lambda, any connection that closes before the deadline is taken for that, unless the worker has said why or the coordinator has just woken | The same, and it is counted |
 | It vanishes without a packet | Its kernel acknowledges nothing for 2.5 s | The same. Unless a spare waits, the replacement is launched after 0.8 s, and rejected if it comes while the rank is held |
 | It holds the others up, and the plan allows replacing it | [Its lag](#who-is-too-slow), in 12 s or more | The same. It exits at once, to free its place in the quota |
 | It is frozen | It sends no heartbeat for 3 s; longer while others are slow too | The same. If it wakes, its frames are dropped and it is dismissed |

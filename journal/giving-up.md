@@ -46,7 +46,7 @@ Without the count of deaths, a step that calls `os.Exit` would be launched for 2
 | Synchronous invocations, whose reply names the cause | A connection for each worker, and no word that a launch was accepted |
 | **Ask the platform afterwards** | Chosen. A lab host knows exactly. On Lambda we infer it: a connection that the worker's kernel closes before the deadline is a crash or a kill for memory |
 
-The inference has not been tried on AWS. It misses a worker whose connection is reset, which then counts as a plain death.
+A worker that ends by itself [says so first](bugs/paused-submitter-is-a-kill-for-memory-on-lambda.md). The inference has not been tried on AWS. It misses a worker whose connection is reset, which then counts as a plain death.
 
 Plain deaths are no longer bounded in number, so their rate is. From a rank's eleventh, each delays the next launch by 0.1 s more, up to 5 s. A rank whose workers all die at once then uses under 300 in 20 minutes.
 

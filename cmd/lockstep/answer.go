@@ -13,9 +13,11 @@ import (
 	"golang.org/x/term"
 
 	"lockstep/internal/answer"
+	"lockstep/internal/coordinator"
 	"lockstep/internal/platform/role"
 	"lockstep/internal/report"
 	"lockstep/query"
+	"lockstep/store"
 )
 
 // answerFlags are for a query without --out.
@@ -74,6 +76,7 @@ func (a *answerFlags) print(cmd *cobra.Command, job *jobFlags, args query.Args) 
 			if leavesSomethingOut(r) {
 				summarizeInputs(os.Stderr, r)
 			}
+			ctx := store.WithPatience(ctx, cmp.Or(job.RoundTimeout, coordinator.DefaultRoundTimeout)) // Such a job cannot be resumed.
 			if err = answer.Print(ctx, cmd.OutOrStdout(), url, r.RowsOut, a.options()); errors.Is(err, syscall.EPIPE) {
 				return nil // A reader that has gone, as `head` does, wanted no more.
 			} else if err != nil {

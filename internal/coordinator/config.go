@@ -18,6 +18,9 @@ import (
 	"lockstep/internal/report"
 )
 
+// DefaultRoundTimeout outlasts a worker's lifetime on Lambda.
+const DefaultRoundTimeout = 20 * time.Minute
+
 // Config is a job and the way to run it.
 type Config struct {
 	control.Settings
@@ -119,7 +122,7 @@ func (c Config) spec() joblog.Spec {
 func (c Config) WithDefaults() Config {
 	c.Memory = cmp.Or(c.Memory, limits.DefaultMemory)
 	c.Lifetime = cmp.Or(c.Lifetime, limits.DefaultLifetime)
-	c.RoundTimeout = cmp.Or(c.RoundTimeout, 20*time.Minute)
+	c.RoundTimeout = cmp.Or(c.RoundTimeout, DefaultRoundTimeout)
 	c.Recovery = cmp.Or(c.Recovery, machine.Confined)
 	c.Exchange = cmp.Or(c.Exchange, control.Direct)
 	switch viaStore := c.Exchange == control.ViaStore; {

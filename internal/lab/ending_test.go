@@ -37,3 +37,18 @@ func TestTheLabTellsOnceOfAWorkerThatWasKilledBeforeItsHello(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerThatHasSaidWhyItEndsHasNotCrashedWhateverItsStepRecordsNext(t *testing.T) {
+	for crashed, kinds := range map[bool][]event.Kind{
+		false: {event.Started, event.Began, event.Left, event.Stepped},
+		true:  {event.Left, event.Started, event.Began}, // The first is of the process's last invocation.
+	} {
+		s := &sandbox{process: &process{status: unix.WaitStatus(1 << 8)}}
+		for _, kind := range kinds {
+			s.note(event.Event{Kind: kind})
+		}
+		if how := s.crash(0); (how != "") != crashed {
+			t.Errorf("after %v it answers %q", kinds, how)
+		}
+	}
+}

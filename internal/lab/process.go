@@ -158,7 +158,11 @@ func (p *process) note(e event.Event) {
 	switch e.Kind {
 	case event.Progress, event.Fencing, event.Used, event.Dropped:
 		return // not phases
+	case event.Started, event.Waiting:
 	default:
+		if p.last.Kind == event.Left {
+			return // A step may run on for a moment after its worker has said why it ends.
+		}
 	}
 	p.last.Kind, p.last.Job, p.last.Round, p.last.Attempt, p.last.Epoch = e.Kind, e.Job, e.Round, e.Attempt, e.Epoch
 	if e.Kind == event.Started || e.Kind == event.Waiting {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/proc"
+	"lockstep/internal/proto/control"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 )
 
 var errHangs = errors.New("its Python process hangs")
+
+// errStopped is a pause, and so not the step's fault.
+var errStopped = &control.Failure{Recovery: control.Outage, Reason: errHangs.Error() + ": a signal has stopped it", Cause: errHangs}
 
 // watchedConn is the connection to a child, which fails if the child hangs. A heartbeat
 // from one of the child's threads would not do: it goes on while the step is
@@ -62,7 +66,7 @@ func (c watchedConn) await(transfer func() error) error {
 		}
 		switch {
 		case stopped >= stoppedTimeout:
-			return fmt.Errorf("%w: a signal has stopped it", errHangs)
+			return errStopped
 		case idle >= c.timeout:
 			return fmt.Errorf("%w: it has computed nothing for %v, which is --hang-timeout", errHangs, c.timeout)
 		}

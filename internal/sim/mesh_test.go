@@ -92,7 +92,7 @@ func (v *worker) maintainLinks() {
 	}
 	w := v.w
 	if w.registered[v.rank] != v && !v.noRendezvous {
-		v.exit() // The roster says that it has been replaced.
+		v.leave() // The roster says that it has been replaced.
 		return
 	}
 	for i, r := range v.table.Neighbours() {

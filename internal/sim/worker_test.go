@@ -120,10 +120,18 @@ func (v *worker) exit() {
 	}
 }
 
+// leave is an exit of its own accord.
+func (v *worker) leave() {
+	if !v.dead {
+		v.send(control.Up{Attempt: v.start.Attempt, Left: "it has its reason"})
+	}
+	v.exit()
+}
+
 func (v *worker) tick() {
 	switch silence := v.w.now - v.heardAt; {
 	case v.spare && silence > 5*time.Second:
-		v.exit()
+		v.leave()
 	case !v.spare && silence > time.Second:
 		v.dial()
 	}
@@ -156,7 +164,7 @@ func (v *worker) handle(l *controlConn, down control.Down) {
 	}
 	v.heardAt, v.epoch = v.w.now, down.Epoch
 	if down.Dismiss != "" {
-		v.exit()
+		v.leave()
 		return
 	}
 	v.revocations.Add(down.Revocations)
@@ -181,7 +189,7 @@ func (v *worker) handle(l *controlConn, down control.Down) {
 	case v.start.Attempt.Before(s.Attempt):
 		v.begin(*s)
 	case v.start.Attempt == s.Attempt && v.start.Replay && !s.Replay:
-		v.exit()
+		v.leave()
 	}
 	v.flush()
 }

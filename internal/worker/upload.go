@@ -48,6 +48,9 @@ func (r *Round) unlessUploadLost(key string, err error) error {
 		return err
 	}
 	lost := &control.Failure{Recovery: control.Replace, Lost: key, Reason: fmt.Sprint("the store has lost an unfinished upload: ", err), Cause: err}
+	if errors.Is(err, store.ErrSilent) { // It was given up, since a part went unanswered.
+		lost.Recovery = control.Outage
+	}
 	r.lostUpload.Store(lost)
 	return lost
 }

@@ -854,6 +854,18 @@ def test_a_process_that_always_dies_fails_the_job(run):
         run("def step(r): r.rank == 1 and os._exit(7)")
 
 
+def test_a_process_may_be_paused_any_number_of_times(run):
+    result = run(
+        """
+        def step(r):
+            if r.rank == 1 and len(list(HERE.glob("paused-*"))) < 3:
+                (HERE / f"paused-{os.getpid()}").touch()
+                os.kill(os.getpid(), signal.SIGSTOP)
+        """
+    )
+    assert result.report["replacements"] == 3
+
+
 def test_neither_computing_with_the_lock_held_nor_waiting_for_that_is_hanging(run):
     program = """
         import re

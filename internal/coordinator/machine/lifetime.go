@@ -32,6 +32,9 @@ func (h *holder) life() time.Duration { return h.deadline - h.arrivedAt }
 // hasWholeLife reports whether nearly all of a worker's life lies after a moment.
 func (h *holder) hasWholeLife(after time.Duration) bool { return h.deadline-after > h.life()*4/5 }
 
+// isAged reports whether a worker is so near its deadline that its end needs no other explanation.
+func (m *Machine) isAged(h *holder) bool { return m.now > h.deadline-time.Second }
+
 func (m *Machine) pastHalfLife(h holder) bool { return h.deadline-m.now < h.life()/2 }
 
 // retire asks workers to hand over, between two rounds. Each is replaced once it

@@ -59,7 +59,7 @@ type (
 	// AskCrash asks the platform whether a lost worker was at fault. The answer is Crashed.
 	AskCrash struct {
 		Worker wire.Peer
-		// HungUp says that its kernel has closed its connection before its deadline.
+		// HungUp says that its kernel has closed its connection before its deadline, and that it has not said why.
 		HungUp bool
 	}
 	// Plan asks the program what follows a round or, without Save, for a smaller
@@ -134,6 +134,8 @@ type Machine struct {
 	missing control.RankSet
 	// wasFull says that all were gathered under an earlier coordinator of the same command.
 	wasFull bool
+	// rendezvousWorks says that it has registered some worker of this run, or may have.
+	rendezvousWorks bool
 
 	opened    time.Duration
 	attempt   attemptState
@@ -192,6 +194,9 @@ func New(c Config, log *joblog.History) *Machine {
 	m.countEarlierWorkers()
 	m.wasFull = log.SavedSinceResume() || !slices.ContainsFunc(m.ranks, func(s rankState) bool { return !s.inherited })
 	m.yielder.hadEnough = m.wasFull
+	if c.Takeover && m.hasHadWorker() { // Nobody may be left to tell what has answered them.
+		m.rendezvousWorks, m.store.workersReach = true, true
+	}
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch), RunID: log.RunID()})
 	m.repeatRollback()
 	if log.Committed() {
@@ -215,6 +220,10 @@ func New(c Config, log *joblog.History) *Machine {
 
 // Message handles what a worker sent after its Hello.
 func (m *Machine) Message(c Conn, up control.Up) {
+	if up.Left != "" {
+		m.onLeft(c, up.Attempt, up.Left)
+		return
+	}
 	r, ok := m.conns[c]
 	if !ok {
 		return // Its sender lost its rank, or has a newer connection.

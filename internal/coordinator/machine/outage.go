@@ -45,6 +45,16 @@ func (m *Machine) onContact(s *rankState, now *control.Heartbeat) {
 		s.cutOffFor, m.store.workerAnswered, m.store.workersReach = 0, true, true
 	}
 	m.store.workersReach = m.store.workersReach || now.HasMount
+	m.rendezvousWorks = m.rendezvousWorks || now.Registered
+}
+
+// onOutage replaces a worker that an outage or a pause has stopped. But a rendezvous that no worker has reached is more likely a wrong address.
+func (m *Machine) onOutage(r wire.Rank, attempt wire.Attempt, f *control.Failure) {
+	if attempt.Round == 0 && !m.rendezvousWorks {
+		m.onError(r, f)
+	} else {
+		m.replace(r, f.Reason)
+	}
 }
 
 // onUnmounted replaces a worker whose machine lacks the output's directory, unless no machine seems to have it.

@@ -68,7 +68,7 @@ type holder struct {
 	key         []byte
 	conn        Conn
 	leaving     bool
-	// sitsOut says that it was leaving before the open attempt began, and so has no part in it.
+	// sitsOut says that it has no part in the open attempt: it was leaving before that began, or has ended without beginning it.
 	sitsOut bool
 	// uncounted says that it was adopted, and has yet to say what it has used.
 	uncounted bool
@@ -396,6 +396,23 @@ func (m *Machine) Closed(c Conn, orderly bool) {
 	}
 }
 
+// onLeft handles a worker's word that it ends, and why. That is no crash.
+func (m *Machine) onLeft(c Conn, begun wire.Attempt, why string) {
+	r, ok := m.conns[c]
+	if !ok {
+		m.Closed(c, true)
+		return
+	}
+	s := &m.ranks[r]
+	m.hangUp(s)
+	s.sitsOut = s.sitsOut || begun.Before(m.log.Attempt)
+	if m.isAged(&s.holder) {
+		m.replace(r, hungUp)
+	} else {
+		m.replace(r, hungUp+": "+why)
+	}
+}
+
 // vacate takes a rank from its holder, if it has one.
 func (m *Machine) vacate(r wire.Rank, reason string) {
 	s := &m.ranks[r]
@@ -415,22 +432,30 @@ func (m *Machine) vacate(r wire.Rank, reason string) {
 	m.detector.Forget(r)
 }
 
-// evict replaces a rank's holder.
+// evict replaces a rank's holder, and asks whether that has crashed.
 func (m *Machine) evict(r wire.Rank, reason string) {
+	if s := &m.ranks[r]; m.phase != over && s.active() {
+		// A worker that has given a paused coordinator up may have reset its connection, and a write can make that look like a close.
+		unexplained := reason == hungUp && !m.isAged(&s.holder) && !m.pauses.endedLately(m.now)
+		m.do(AskCrash{wire.Peer{Rank: r, Incarnation: s.incarnation}, unexplained})
+	}
+	m.replace(r, reason)
+}
+
+// replace gets a rank a new worker in place of its holder.
+func (m *Machine) replace(r wire.Rank, reason string) {
 	s := &m.ranks[r]
 	if m.phase == over || s.incarnation == 0 {
 		return
 	}
-	planned, aged := s.leaving, m.now > s.deadline-time.Second
+	planned, aged := s.leaving, m.isAged(&s.holder)
 	if planned {
 		reason = handingOver
 	} else if aged {
 		reason += " at the end of its lifetime"
 	}
-	worker := wire.Peer{Rank: r, Incarnation: s.incarnation}
 	m.vacate(r, reason)
 	if !planned {
-		m.do(AskCrash{worker, reason == hungUp})
 		m.noteIncident(report.Death, r, reason)
 		s.absent, s.deaths, s.lastDeath, m.setbacks.hadDeath = true, s.deaths+1, reason, true
 	}

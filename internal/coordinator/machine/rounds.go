@@ -184,7 +184,12 @@ func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failur
 		m.onUnmounted(r, f.Reason)
 	default:
 		// The coordinator itself removes the uploads of an attempt that is over.
-		if f.Lost == "" || attempt == m.log.Attempt && m.phase != writing {
+		if f.Lost != "" && (attempt != m.log.Attempt || m.phase == writing) {
+			return
+		}
+		if f.Recovery == control.Outage {
+			m.onOutage(r, attempt, f)
+		} else {
 			m.onError(r, f)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lockstep/internal/coordinator/detector"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
@@ -78,6 +79,11 @@ func (p pauses) since(progress time.Duration) time.Duration {
 		return 0
 	}
 	return p.total
+}
+
+// endedLately reports whether the coordinator may still be reading what happened during a pause.
+func (p pauses) endedLately(now time.Duration) bool {
+	return p.wokeAt > 0 && now-p.wokeAt < detector.Overdue
 }
 
 // Tick does whatever is due.

@@ -35,6 +35,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +87,9 @@ func (c Config) affordableRendezvous() []string {
 // ErrSuperseded ends the mesh of an incarnation that has been replaced.
 var ErrSuperseded = errors.New("a later incarnation holds this rank")
 
+// ErrUnregistered says that no rendezvous has registered a new worker in time.
+var ErrUnregistered = errors.New("could not register in " + registerTimeout.String())
+
 // Mesh is one rank's links and routes. It is safe for concurrent use.
 type Mesh struct {
 	client  *rendezvous.Client
@@ -131,14 +135,24 @@ func Start(ctx context.Context, config Config) (*Mesh, error) {
 		close(m.done)
 	}()
 
-	select {
-	case <-m.status.registered:
-		return m, nil
-	case <-time.After(registerTimeout):
-		stop(fmt.Errorf("could not register in %v: %w", registerTimeout, client.Failure()))
-	case <-m.done:
+	if err := m.awaitRegistration(); err != nil {
+		stop(err)
+		return nil, m.Wait()
 	}
-	return nil, m.Wait()
+	return m, nil
+}
+
+func (m *Mesh) awaitRegistration() error {
+	for range registerTimeout / checkInterval { // No clock is read, so that a pause of this process does not count.
+		select {
+		case <-m.status.registered:
+			return nil
+		case <-m.done:
+			return m.err
+		case <-time.After(checkInterval):
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrUnregistered, cmp.Or(m.client.Failure(), errors.New("the rendezvous has not answered")))
 }
 
 // Send queues frames until there is a route to their receivers, and drops those

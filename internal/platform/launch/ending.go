@@ -20,7 +20,7 @@ const endedOnLambda = "was killed for its memory, or crashed: see the function's
 const KilledAtStart = "was killed as it started"
 
 // Crash says what a lost worker did to end its own process, or nothing if it is not known to be at fault.
-// If hungUp is set, its kernel has closed its connection before its deadline.
+// If hungUp is set, its kernel has closed its connection before its deadline, and it has not said why.
 func (l *Launcher) Crash(ctx context.Context, job wire.Job, worker wire.Peer, hungUp bool) string {
 	if l.hosts == nil {
 		if hungUp {
