@@ -147,6 +147,9 @@ const Crashed = "a worker was killed for its memory or crashed, so it is planned
 // OtherExchange is a fifth.
 const OtherExchange = "it was planned for another way to exchange rows"
 
+// Disturbed is the Reason of a Redo whose round was too long, but perhaps only for faults.
+const Disturbed = "faults have held it up for a worker's life"
+
 // Plan is what a program decided for one round. Its Label is escaped, and its Notes are as JSON has them.
 type Plan struct {
 	Label   string        `json:"label,omitempty"`
@@ -171,6 +174,8 @@ type Plan struct {
 	Least int `json:"least,omitempty"`
 	// Retry says that the round takes up work which the last one left.
 	Retry bool `json:"retry,omitempty"`
+	// Stalled, if not nil, is the program's word for that of the entry's Save.
+	Stalled *bool `json:"-"`
 	// Keep has the places, among the attempt's seals, of those that count. It is not stored: they go into the entry's Save.
 	Keep []int `json:"-"`
 	// Discard has, in order, the keys of the files of this entry's Save that are not to be published.

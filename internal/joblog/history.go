@@ -205,12 +205,23 @@ func (h *History) Rollbacks(to wire.Round) (n int) {
 
 // Replans counts how often the current round has been planned again for being too long, since a
 // person last resumed the job.
-func (h *History) Replans() (n int) {
+func (h *History) Replans() int {
+	return h.countReplans(func(reason string) bool {
+		return !slices.Contains([]string{LessMemory, OtherSize, InputsTouched, Crashed, OtherExchange}, reason)
+	})
+}
+
+// DisturbedReplans counts those of them that faults may have caused.
+func (h *History) DisturbedReplans() int {
+	return h.countReplans(func(reason string) bool { return reason == Disturbed })
+}
+
+func (h *History) countReplans(counts func(reason string) bool) (n int) {
 	for _, e := range h.Entries {
 		switch {
 		case e.Save != nil, e.Takeover != nil && e.Takeover.Resumed:
 			n = 0
-		case e.Redo != nil && e.Next != nil && !slices.Contains([]string{LessMemory, OtherSize, InputsTouched, Crashed, OtherExchange}, e.Redo.Reason):
+		case e.Redo != nil && e.Next != nil && counts(e.Redo.Reason):
 			n++
 		}
 	}

@@ -159,7 +159,7 @@ func TestAPlanIsGivenTheSameLastPlanWhetherOrNotItWasReadFromTheLog(t *testing.T
 
 func TestALastPlanHasAllOfAPlanButItsNotes(t *testing.T) {
 	for field := range reflect.TypeFor[lockstep.Plan]().Fields() {
-		if _, has := reflect.TypeFor[lockstep.LastPlan]().FieldByName(field.Name); has == (field.Name == "Notes" || field.Name == "Keep" || field.Name == "Discard" || field.Name == "DiscardAll" || field.Name == "SparedRounds" || field.Name == "Commit") {
+		if _, has := reflect.TypeFor[lockstep.LastPlan]().FieldByName(field.Name); has == (field.Name == "Notes" || field.Name == "Stalled" || field.Name == "Keep" || field.Name == "Discard" || field.Name == "DiscardAll" || field.Name == "SparedRounds" || field.Name == "Commit") {
 			t.Errorf("it has %s: %v", field.Name, has)
 		}
 	}

@@ -14,6 +14,8 @@ type attemptState struct {
 	sealBook
 	calls callOrder
 	loss  workerLoss
+	// inherited says that an earlier coordinator may have opened it.
+	inherited bool
 	// deferredRedo is a call for a redo that came before the round was opened again, or while the next was planned.
 	deferredRedo *control.Failure
 }

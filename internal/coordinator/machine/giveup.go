@@ -14,7 +14,7 @@ import (
 // What is done to it, such as outages and deaths, ends it only once it has made no progress for its RoundTimeout.
 // What its own steps do, errors and crashes, is counted, since a thousand workers are dear to keep waiting.
 //
-// A saved round is progress, unless it has left the work of a lost worker and done no other.
+// A saved round is progress, unless it has left the work of a lost worker and done no other, or its program says that it is none.
 
 // maxStrikes is how often in a row the same work may fail, or end its worker's process.
 const maxStrikes = 3
@@ -63,6 +63,9 @@ func (s *strikes) next(triesAgain bool) strikes {
 
 // hasStalled reports whether the round that is being saved, and that next follows, has got the job nowhere.
 func (m *Machine) hasStalled(next *joblog.Plan) bool {
+	if next.Stalled != nil {
+		return *next.Stalled && !next.Commit
+	}
 	return m.log.Plan.Least > 0 && m.setbacks.hadDeath && !next.Commit && next.Done == m.log.Plan.Done
 }
 

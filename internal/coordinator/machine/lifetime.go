@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
@@ -21,7 +22,7 @@ const (
 	tooOld      = "it has too little life left for a spare"
 	tooLong     = "it is too long for a worker's life"
 
-	// maxReplans is how often in a row a round is planned again. Each costs a lifetime.
+	// maxReplans is how often in a row a round is planned again, and as often again for faults. Each costs a lifetime.
 	maxReplans = 3
 )
 
@@ -84,39 +85,22 @@ func (m *Machine) neverConnected(r wire.Rank) bool {
 	return !h.Registered || needsRoutes && !m.ranks[r].hadRoutes && h.Routes.Missing > 0 && h.Routes.Arrived == 0
 }
 
-// noteFaults finds the ranks that cannot work just now, because they lack the store or have lost their worker.
-func (m *Machine) noteFaults() {
-	for r := range m.ranks {
-		if s := &m.ranks[r]; s.heartbeat.Store.Failure != "" || s.heartbeat.Store.Silent || s.incarnation == 0 && (s.diedYoung || s.launches > 1) {
-			s.faultAt = m.now
-		}
-	}
-}
-
-// wasHeldUp reports whether there was such a fault in the life of a rank's worker: of its own, or of ranks that the round needs.
-func (m *Machine) wasHeldUp(r wire.Rank) bool {
-	wasOut := func(s *rankState) bool { return s.faultAt > m.ranks[r].arrivedAt }
-	sound := 0
-	for i := range m.ranks {
-		if !wasOut(&m.ranks[i]) {
-			sound++
-		}
-	}
-	return wasOut(&m.ranks[r]) || sound < m.needed()
-}
-
 func (m *Machine) replanIfTooLong() {
 	// A round that waits for the quota would be no shorter if it were smaller.
 	if m.phase != running || m.throttled() > 0 && !m.hasEnough() {
 		return
 	}
 	for r := range wire.Rank(len(m.ranks)) {
-		switch {
-		case !m.outlasted(r), m.neverConnected(r):
+		if !m.outlasted(r) || m.neverConnected(r) {
 			continue
-		case m.log.Replans() < maxReplans:
+		}
+		heldUp, excused := m.wasHeldUp(r), m.log.DisturbedReplans()
+		switch disturbed := heldUp && m.dependsOn(r, m.hasLostTime); {
+		case disturbed && excused < maxReplans:
+			m.replan(m.log.Plan, joblog.Disturbed)
+		case !disturbed && m.log.Replans()-excused < maxReplans:
 			m.replan(m.log.Plan, tooLong)
-		case m.wasHeldUp(r): // Only a life without a fault proves that the round cannot fit.
+		case heldUp: // Only a life without a fault proves that the round cannot fit.
 			continue
 		default:
 			m.fail(fmt.Sprintf("round %d outlasted its workers %d times, as they live for only %v: give them a longer lifetime, "+

@@ -73,6 +73,8 @@ type (
 		Absent []wire.Rank
 		// Crashed says that Last is to be replaced because a step has ended its worker.
 		Crashed bool
+		// Disturbed says that faults have held the attempt up.
+		Disturbed bool
 	}
 	// Append writes the next log entry. The answer is Appended, and no other comes before that.
 	Append struct{ Entry joblog.Entry }
@@ -176,6 +178,7 @@ func New(c Config, log *joblog.History) *Machine {
 		meter: meter{waits: map[string]time.Duration{}},
 	}
 	m.attempt = newAttempt(c.Ranks)
+	m.attempt.inherited = c.Takeover
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
 	m.missing = control.NewRankSet(c.Ranks)
 	m.yielder.random = rand.New(rand.NewPCG(uint64(log.Job), uint64(log.Epoch)))

@@ -44,7 +44,7 @@ type rankState struct {
 	lastDeath string
 	// diedYoung says that its last worker was lost before its deadline.
 	diedYoung bool
-	faultAt   time.Duration // when it last could not work
+	faults    faults
 	// cutOffFor counts the coordinator's polls that the store has answered while its workers, which may not live that long, did not reach it.
 	cutOffFor int
 	// patience is zero until the rank has lost a worker for being slow.
@@ -448,7 +448,7 @@ func (m *Machine) replace(r wire.Rank, reason string) {
 	if m.phase == over || s.incarnation == 0 {
 		return
 	}
-	planned, aged := s.leaving, m.isAged(&s.holder)
+	planned, aged, worked := s.leaving, m.isAged(&s.holder), m.now-max(s.arrivedAt, m.opened)
 	if planned {
 		reason = handingOver
 	} else if aged {
@@ -460,7 +460,8 @@ func (m *Machine) replace(r wire.Rank, reason string) {
 		s.absent, s.deaths, s.lastDeath, m.setbacks.hadDeath = true, s.deaths+1, reason, true
 	}
 	if s.diedYoung = !planned && !aged; s.diedYoung {
-		s.cutOffFor, s.faultAt = 0, m.now
+		s.cutOffFor = 0
+		s.faults.note(m.now, worked)
 	}
 	redoes := m.phase == running && m.lossCostsRound()
 	// Workers of different ages would each end an attempt in turn, and none would show that the round is too long.

@@ -37,7 +37,7 @@ func (m *Machine) open() {
 	m.callRoll()
 	m.record(event.Event{Kind: event.Opened, Rank: event.NoRank})
 	for r := range m.ranks {
-		m.ranks[r].lostWorker, m.ranks[r].sitsOut = false, fresh && m.ranks[r].leaving
+		m.ranks[r].lostWorker, m.ranks[r].sitsOut, m.ranks[r].faults.cost = false, fresh && m.ranks[r].leaving, 0
 		if !m.ranks[r].leaving {
 			m.send(wire.Rank(r), control.Down{Roster: roster, Changes: m.changes, Missing: m.missingNews(&m.ranks[r].holder), Start: m.start(wire.Rank(r))})
 		}
@@ -66,7 +66,7 @@ func (m *Machine) whyPlanIsUnfit() string {
 // replan asks for a plan in the place of last or, if that is nil, for the job's first.
 func (m *Machine) replan(last *joblog.Plan, reason string) {
 	m.phase, m.replanning, m.crashed = writing, reason, false
-	m.do(Plan{Last: last, Absent: m.absentRanks(), Crashed: reason == joblog.Crashed})
+	m.do(Plan{Last: last, Absent: m.absentRanks(), Crashed: reason == joblog.Crashed, Disturbed: reason == joblog.Disturbed})
 }
 
 func (m *Machine) start(r wire.Rank) *control.Start {
@@ -143,7 +143,7 @@ func (m *Machine) saveRound() {
 	if !m.mayHaveRunTwice() {
 		m.ranOnce = &save.Attempt
 	}
-	m.do(Plan{Last: m.log.Plan, Save: save, Seals: m.attempt.seals, Absent: m.absentRanks()})
+	m.do(Plan{Last: m.log.Plan, Save: save, Seals: m.attempt.seals, Absent: m.absentRanks(), Disturbed: m.wasDisturbed()})
 }
 
 func (m *Machine) onFailure(r wire.Rank, attempt wire.Attempt, f *control.Failure) {

@@ -65,6 +65,9 @@ func (m *Machine) SetClock(now time.Duration) {
 // Woke says that the process has been paused for some time until now, so that no worker can have reached it.
 func (m *Machine) Woke(pause time.Duration) {
 	m.pauses = pauses{wokeAt: m.now, total: m.pauses.since(m.log.Advanced) + pause}
+	for r := range m.ranks {
+		m.ranks[r].faults.note(m.now, pause)
+	}
 }
 
 // pauses are the times in which the coordinator's process has not run. The zero value has none.

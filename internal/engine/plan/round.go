@@ -130,6 +130,8 @@ type Uncut struct {
 	parquet.Stretch
 	// Least is about how many bytes of the chunk it may take to read any one row.
 	Least, ObjectBytes int64
+	// TooLong says that its row group may take longer to read than a worker lives.
+	TooLong bool `json:",omitempty"`
 }
 
 // A Morsel is some rows of a table, which may be none. Their numbers identify it, in every round and every kind of Work.

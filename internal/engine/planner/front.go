@@ -84,7 +84,9 @@ func (f Front) Replan(ctx context.Context, s *lockstep.Saved) (*lockstep.Plan, e
 		if err := cmp.Or(j.Setting.Check(s.Ranks), j.checkTables()); err != nil {
 			return nil, lockstep.Refuse(err)
 		}
-		j.Step.replan()
+		if j.Step.replan(); j.Step.Phase == recutting {
+			j.linkRecuts()
+		}
 		return j.next(ctx)
 	})
 }

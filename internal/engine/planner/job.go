@@ -160,6 +160,9 @@ func (j *job) takeResults(ctx context.Context) error {
 	}
 	j.plan.Keep = append([]int{}, taken.Kept...)
 	if !taken.anew && taken.shortage == nil {
+		if p.hasDealer() && p.Progress.Stalled == 0 { // Rows that were written, but not read, do not show in Done.
+			j.plan.Stalled = new(false)
+		}
 		p.watchLoading(results)
 		return nil
 	}

@@ -65,13 +65,13 @@ func (p *step) tooSlowToLoad(loading float64) *flow.Shortage {
 	return &flow.Shortage{Set: flow.Own, Pieces: int(parts)}
 }
 
-// watchLoading gives the step up if most ranks have been slower to load than it was planned for. One slow link is no reason.
+// watchLoading gives the step up if most ranks have been slower to load than it was planned for. One slow link is no reason, nor is an outage.
 func (p *step) watchLoading(results []plan.Result) {
 	seconds := make([]float64, len(results))
 	for rank, r := range results {
 		seconds[rank] = r.Loading.Seconds()
 	}
-	if slices.Sort(seconds); p.Phase == probing && !p.finished() && p.GivesUp == nil {
+	if slices.Sort(seconds); p.Phase == probing && !p.finished() && p.GivesUp == nil && !p.saved.Disturbed {
 		p.GivesUp = p.tooSlowToLoad(seconds[len(seconds)/2])
 	}
 }

@@ -101,6 +101,9 @@ func (p *pace) isHopeless(rounds int) bool {
 	return (p.Halvings >= mostHalvings || p.NetHalvings >= mostNetHalvings) && rounds > mostRounds
 }
 
+// excuse is for a round that faults have held up. Only a run of rounds without one shows that a job is hopeless.
+func (p *pace) excuse() { p.Halvings, p.NetHalvings = 0, 0 }
+
 // begin notes that the next round is the first of so many. It fails if workers die too young for the job to finish.
 func (p *pace) begin(life, work float64, rounds int) error {
 	p.Planned = work

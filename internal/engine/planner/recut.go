@@ -3,7 +3,8 @@ package planner
 // Ranks that share a row group each fetch the dictionaries and the pages in which their rows lie. If those are far larger than
 // their own part, a first round has each such chunk read by a rank or a few, and written again in small parts: see parquet.Recut.
 // So it does with a row group that is too much for one life, since its last rows could otherwise be read only with all the others.
-// The files stay the truth, so a chunk that has not been recut, for whatever reason, costs only time.
+// The files stay the truth, so a chunk that has not been recut, for whatever reason, costs only time. But a job may
+// be unable to read a row group that is too long, so those are given up only if they cannot be recut even without a fault.
 
 import (
 	"cmp"
@@ -64,7 +65,7 @@ func (j *job) chooseRecuts(ctx context.Context) ([]plan.Uncut, error) {
 		}
 	}
 	wasted, chosen := j.weighRecuts(chunks, longest)
-	uncut := stretches(chosen, p.ranks())
+	uncut := stretches(chosen, p.ranks(), longest)
 	if _, takes := p.dealRecuts(uncut); wasted <= takes || len(uncut) > mostRecuts && !math.IsInf(wasted, 1) {
 		return nil, nil
 	}
@@ -113,14 +114,14 @@ func (j *job) weighRecuts(chunks map[int][]table.Chunk, longest float64) (wasted
 
 // stretches divides some chunks so that so many ranks would end together.
 // Within a page each stretch is shorter than the last, since its rank must first fetch those before.
-func stretches(chunks []table.Chunk, ranks int) (uncut []plan.Uncut) {
+func stretches(chunks []table.Chunk, ranks int, longest float64) (uncut []plan.Uncut) {
 	var all, floor float64
 	for _, c := range chunks {
 		all, floor = all+recutCost*float64(c.Bytes()), max(floor, float64(min(2*c.Least, c.Bytes()))) // A stretch may begin at the end of a page.
 	}
 	each := aboveFloor * max(floor, all/float64(ranks))
 	for _, c := range chunks {
-		for u := (plan.Uncut{File: c.File, Stretch: parquet.Stretch{ChunkID: c.ChunkID}, Least: c.Least}); u.Start < 1; u.Start = u.Stop {
+		for u := (plan.Uncut{File: c.File, Stretch: parquet.Stretch{ChunkID: c.ChunkID}, Least: c.Least, TooLong: float64(c.GroupBytes) > longest}); u.Start < 1; u.Start = u.Stop {
 			u.Stop = min(u.Start+(each-skipped(u))/recutCost/float64(c.Bytes()), 1)
 			uncut = append(uncut, u)
 		}
@@ -163,12 +164,17 @@ func (p *step) dealRecuts(uncut []plan.Uncut) (shares []plan.Share, seconds floa
 
 func (p *step) planRecuts(round *lockstep.Plan, task *plan.Task) []plan.Share {
 	shares, seconds := p.dealRecuts(p.Uncut)
-	task.Takes, task.Sizes.PlannedFor = duration(min(recutPatience*seconds, recutLife*p.life())), p.saved.Memory
+	limit := recutLife * p.life() / float64(1+p.Overruns)
+	if p.Tries == 0 { // Otherwise the estimate was too low for anything.
+		limit = min(limit, recutPatience*seconds)
+	}
+	task.Takes, task.Sizes.PlannedFor = duration(limit), p.saved.Memory
 	round.Takes = min(duration(seconds), task.Takes)
 	return shares
 }
 
-// takeRecuts takes in a round of recutting. What is left gets another, if a life was too short for this one, and it has done anything.
+// takeRecuts takes in a round of recutting. What is left gets another if its row group is too long, or if a life
+// was too short for this one and it has done anything.
 func (j *job) takeRecuts(results []plan.Result) {
 	p := j.Step
 	made := map[string][]listing.Recut{}
@@ -189,11 +195,35 @@ func (j *job) takeRecuts(results []plan.Result) {
 			left = append(left, u)
 		}
 	}
-	if _, seconds := p.dealRecuts(p.Uncut); recutPatience*seconds <= recutLife*p.life() || allBytesOf(left) == allBytesOf(p.Uncut) {
-		left = nil
+	_, seconds := p.dealRecuts(p.Uncut)
+	stalled := allBytesOf(left) == allBytesOf(p.Uncut)
+	if p.Uncut, p.Overruns = left, 0; stalled || recutPatience*seconds <= recutLife*p.life() {
+		p.keepTooLong()
 	}
-	p.Uncut = left
+	if stalled && !p.saved.Disturbed {
+		p.Tries++
+	}
+	if p.Tries >= mostTries || len(p.Uncut) == 0 {
+		p.Uncut, p.Tries = nil, 0
+	} else if !stalled {
+		p.Tries = 0
+	}
+	j.plan.Stalled = new(stalled && len(p.Uncut) > 0)
 	j.linkRecuts()
+}
+
+// replanRecuts is for a round of recutting that was too much for a worker, or for other workers. Its next try is shorter, and the last.
+func (p *step) replanRecuts() {
+	if s := p.saved; s.Crashed || !s.Disturbed && s.Memory >= s.Plan.Memory && s.Plan.Exchange == s.Exchange {
+		p.Overruns++
+	}
+	if p.keepTooLong(); p.Overruns >= mostTries || len(p.Uncut) == 0 {
+		p.Uncut, p.Tries, p.Overruns = nil, 0, 0
+	}
+}
+
+func (p *step) keepTooLong() {
+	p.Uncut = slices.DeleteFunc(p.Uncut, func(u plan.Uncut) bool { return !u.TooLong })
 }
 
 // linkRecuts gives the tables their recuts, once all are made.

@@ -23,7 +23,7 @@ func TestStretchesCoverEachChunkAndFetchItOnlyAFewTimes(t *testing.T) {
 			bytes := leastRecut + r.Int64N(1<<(20+r.IntN(14)))
 			chunks[i] = table.Chunk{ChunkID: parquet.ChunkID{Leaf: i, To: bytes}, Least: min(bytes, leastRecut<<r.IntN(9))}
 		}
-		uncut := stretches(chunks, ranks)
+		uncut := stretches(chunks, ranks, 0)
 		slices.SortFunc(uncut, func(a, b plan.Uncut) int { return cmp.Compare(a.Start, b.Start) })
 		covered, fetched := make([]float64, len(chunks)), make([]float64, len(chunks))
 		for _, u := range uncut {

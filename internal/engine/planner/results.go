@@ -67,7 +67,11 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 		if p.Phase == probing && scanned > 0 {
 			part = min(float64(max(p.Progress.Done()-before, 1))/float64(scanned), 1)
 		}
-		p.Pace.observePart(p.life(), aim, took, loading, part)
+		slowdown := p.Pace.Slowdown
+		if p.Pace.observePart(p.life(), aim, took, loading, part); p.saved.Disturbed {
+			p.Pace.Slowdown = min(p.Pace.Slowdown, slowdown) // Smaller rounds would have the same faults, and shrink without end.
+			p.Pace.excuse()
+		}
 	}
 	if p.NeedsSampling = false; worst.Lasting > 0 && !p.Progress.Begun() { // Otherwise the routes are fixed now.
 		p.choose()
@@ -161,7 +165,7 @@ func (p *step) asked() (sets []plan.SetID) {
 	return sets
 }
 
-// mostTries is how often a sampling or a finishing round may lose its one result with a closed rank.
+// mostTries is how often a sampling or a finishing round may lose its one result with a closed rank, and a recutting one may come to nothing.
 const mostTries = 2
 
 func (p *step) takeSample(s *plan.Sample) {

@@ -73,16 +73,19 @@ func (p *step) keepsRowsInPlace() bool {
 
 // replan has the next round differ from the one last planned, which was too much for a worker or for other workers.
 func (p *step) replan() {
+	if p.saved.Disturbed {
+		p.Pace.excuse()
+	}
 	switch s := p.saved; {
 	case s.Ranks != p.Progress.Ranks:
 		p.resize()
 	case p.Phase == recutting:
-		p.Uncut = nil
+		p.replanRecuts()
 	case s.Crashed:
 		p.SmallSample = p.SmallSample || p.Phase == sampling
 		p.Progress.Overran()
 	case s.Memory < s.Plan.Memory, s.Plan.Exchange != s.Exchange, p.Phase == undoing: // which says nothing of the pace
-	case p.Phase != sampling && p.giveUpForTime():
+	case p.Phase != sampling && !s.Disturbed && p.giveUpForTime():
 	case p.Phase == finishing, p.Phase != sampling && !p.Progress.Planned.HasNewRows():
 		p.Progress.Overran()
 	case p.Phase != sampling:

@@ -65,7 +65,7 @@ type step struct {
 	NeedsSampling bool
 	// SmallSample is set if the full sample took longer than a worker's life.
 	SmallSample bool
-	// Tries counts the sampling or the finishing rounds in a row.
+	// Tries counts the sampling or the finishing rounds in a row, or the recutting ones that have made nothing.
 	Tries int
 	// Mismatched says that the step has begun again because its contents did not add up. A second time fails the job.
 	Mismatched bool

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +21,7 @@ import (
 // read, since whoever needs its rows will say why.
 func (s *rankRound) recut(ctx context.Context) error {
 	const sentAtOnce = 2 // More would all arrive at the end.
-	patient, cancel := context.WithTimeout(ctx, s.Takes-s.round.Elapsed())
+	patient, cancel := context.WithTimeout(ctx, withinLife(ctx, s.Takes-s.round.Elapsed()))
 	defer cancel()
 	sending, reading := errgroup.WithContext(patient)
 	sending.SetLimit(sentAtOnce)
@@ -36,6 +37,15 @@ func (s *rankRound) recut(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// withinLife shortens what is left of a round's time for a worker whose life began long before the round.
+func withinLife(ctx context.Context, left time.Duration) time.Duration {
+	const lifeUsed = 0.85 // The rest is for reporting what was made.
+	if deadline, ok := ctx.Deadline(); ok {
+		left = min(left, time.Duration(lifeUsed*float64(time.Until(deadline))))
+	}
+	return left
 }
 
 func isUnreadable(err error) bool {
