@@ -68,7 +68,7 @@ func (h Hosts) MostWorkers(ctx context.Context, j lockstep.Job) (int, error) {
 }
 
 func (h Hosts) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*report.Report, error) {
-	env, stopModel, err := modelStore(j, &s, h.ModelAWS)
+	env, stopModel, err := modelStore(j, &s, h.ModelAWS, 0)
 	if err != nil {
 		return nil, err
 	}

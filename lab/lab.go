@@ -140,7 +140,7 @@ func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*r
 			return nil, fmt.Errorf("--profile: %w", err)
 		}
 	}
-	env, stopModel, err := modelStore(j, &s, l.ModelAWS)
+	env, stopModel, err := modelStore(j, &s, l.ModelAWS, config.Faults.Seed)
 	if err != nil {
 		return nil, err
 	}
@@ -161,11 +161,11 @@ func (l Local) Run(ctx context.Context, j lockstep.Job, s submit.Submission) (*r
 }
 
 // modelStore starts the model of S3 if it is wanted. env leads a process to it.
-func modelStore(j lockstep.Job, s *submit.Submission, wanted bool) (env []string, stop func(), err error) {
+func modelStore(j lockstep.Job, s *submit.Submission, wanted bool, seed uint64) (env []string, stop func(), err error) {
 	if !wanted {
 		return nil, func() {}, nil
 	}
-	env, stop, err = site.ModelStore(lab.StoreModelConfig{Workers: j.Workers}, s.Progress)
+	env, stop, err = site.ModelStore(lab.StoreModelConfig{Workers: j.Workers, Seed: seed}, s.Progress)
 	if len(env) > 0 && strings.HasPrefix(j.Out, "s3://") && j.Recheck != lockstep.RecheckAlways {
 		s.Config.Recheck = store.RecheckNever // It stands for Amazon's.
 	}

@@ -51,7 +51,7 @@ func platformEdits(shrink int) []edit {
 		{`(func \(m Model\) cores\(\) float64 \{\s+return )(.*?)(\s+}\n)`, fmt.Sprintf("${1}(${2}) / %d${3}", shrink)},
 		{`min\(float64\(sv\.config\.Memory\)/limits\.MemoryPerCore, maxCPUs\)`, fmt.Sprintf("${0} * %d / %d", cpuAllowance, shrink)},
 		// Every run has the same cold starts, at even steps through their distribution, so that runs can be compared.
-		{`func \(c \*Config\) coldStart\(\) time\.Duration \{\n`, `${0}
+		{`func \(c \*Config\) coldStart\(.*\) time\.Duration \{\n`, `${0}
 	coldStarts.Lock()
 	defer coldStarts.Unlock()
 	coldStarts.n++
@@ -69,7 +69,7 @@ var coldStarts struct {
 	n int
 }
 
-func (c *Config) drawnColdStart() time.Duration {
+func (c *Config) drawnColdStart(draws *rand.Rand) time.Duration {
 `},
 	}
 }

@@ -53,7 +53,7 @@ environment, so that is where the AWS settings for the store go.`,
 				c.Events = file
 			}
 			if c.Cloud {
-				env, stop, err := site.ModelStore(lab.StoreModelConfig{Workers: c.Workers, LimitShare: 1 / float64(hosts)}, c.Stderr)
+				env, stop, err := site.ModelStore(lab.StoreModelConfig{Workers: c.Workers, LimitShare: 1 / float64(hosts), Seed: c.Faults.Seed}, c.Stderr)
 				if err != nil {
 					return refusal{err}
 				}

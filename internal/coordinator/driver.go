@@ -267,13 +267,18 @@ func (d *driver) act(ctx context.Context) {
 		for _, a := range actions {
 			d.perform(ctx, a)
 		}
+		for _, a := range actions {
+			if e, ok := a.(event.Event); ok {
+				d.Events.Sent(e)
+			}
+		}
 	}
 }
 
 func (d *driver) perform(ctx context.Context, action machine.Action) {
 	switch a := action.(type) {
 	case event.Event:
-		d.Events.Record(a)
+		d.Events.Announce(a)
 	case machine.Send:
 		if s, ok := d.conns[a.To]; ok {
 			select {

@@ -116,6 +116,8 @@ type StoreModelConfig struct {
 	// It tests how clients back off, and is off because it only slows a job; no gain was measured. Set it to try a store that
 	// refuses at random, as journal/large-requests.md does on a fake clock.
 	RefusedShare float64
+	// Seed, unless it is zero, fixes the stalls.
+	Seed uint64
 }
 
 // Service is a process on the lab's public network.

@@ -20,6 +20,7 @@ import (
 
 	"lockstep/internal/limits"
 	"lockstep/internal/proto/identity"
+	"lockstep/internal/report/event"
 	"lockstep/store"
 )
 
@@ -66,6 +67,9 @@ func (sv *supervisor) environment(extra []string) (env environment, err error) {
 		env[name] = value
 	}
 	delete(env, partVariable)
+	if delete(env, event.PauseVariable); sv.config.Faults.Pause {
+		env[event.PauseVariable] = sv.config.Faults.Pauses()
+	}
 	if sv.network == nil {
 		return env, nil
 	}

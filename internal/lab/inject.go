@@ -94,7 +94,9 @@ func (sv *supervisor) apply(f fault.Fault, p *process) (network.Undo, error) {
 		p.signal(syscall.SIGSTOP)
 		return func() error { p.signal(syscall.SIGCONT); return nil }, nil
 	case fault.CutOff, fault.Lose:
-		return p.link.Drop(network.Loss{In: f.Direction != fault.Out, Out: f.Direction != fault.In, Parties: sv.parties(f.From), Share: cmp.Or(f.Loss, 1)})
+		return p.link.Drop(network.Loss{
+			In: f.Direction != fault.Out, Out: f.Direction != fault.In, Parties: sv.parties(f.From), Share: cmp.Or(f.Loss, 1), Seed: uint32(sv.config.Faults.Seed),
+		})
 	case fault.Slow:
 		return p.link.Slow(int64(f.Rate))
 	case fault.Throttle:

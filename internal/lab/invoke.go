@@ -3,6 +3,7 @@
 package lab
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"lockstep/internal/lab/function"
 	"lockstep/internal/limits"
+	"lockstep/internal/proto/wire"
 )
 
 // The model of Lambda. docs/lab.md has the sources.
@@ -25,17 +27,34 @@ const (
 )
 
 // coldStart draws how long a new sandbox takes to get its invocation.
-func (c *Config) coldStart() time.Duration {
+func (c *Config) coldStart(draws *rand.Rand) time.Duration {
 	from, to := limits.FastestStart, limits.UsualStart
 	switch {
 	case c.ColdStart > 0:
-		return time.Duration(float64(c.ColdStart) * math.Exp(coldStartSigma*rand.NormFloat64()))
+		return time.Duration(float64(c.ColdStart) * math.Exp(coldStartSigma*draws.NormFloat64()))
 	case !c.Cloud:
 		return 0
-	case rand.Float64() < limits.SlowShare:
+	case draws.Float64() < limits.SlowShare:
 		from, to = limits.UsualStart, limits.SlowestStart
 	}
-	return time.Duration((from + rand.Float64()*(to-from)) * float64(time.Second))
+	return time.Duration((from + draws.Float64()*(to-from)) * float64(time.Second))
+}
+
+// startDraws gives each rank's nth cold start draws of its own, so that they do not depend on the order of the ranks' invocations.
+type startDraws struct {
+	mu    sync.Mutex
+	count map[wire.Rank]uint32
+}
+
+// next returns the draws for a rank's next cold start. Without a seed they differ from job to job.
+func (s *startDraws) next(seed uint64, rank wire.Rank) *rand.Rand {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.count == nil {
+		s.count = map[wire.Rank]uint32{}
+	}
+	s.count[rank]++
+	return rand.New(rand.NewPCG(cmp.Or(seed, rand.Uint64()), uint64(rank)<<32|uint64(s.count[rank])))
 }
 
 // Invoke implements function.Platform. Over the quota, the model of AWS queues
@@ -90,7 +109,7 @@ func tryAcquire(tokens chan<- struct{}) bool {
 func (sv *supervisor) run(call function.Invocation) (err error) {
 	s, ready := sv.warm.take(), time.Now()
 	if s == nil {
-		ready = ready.Add(sv.config.coldStart())
+		ready = ready.Add(sv.config.coldStart(sv.starts.next(sv.config.Faults.Seed, call.Rank)))
 		s, err = sv.newSandbox(call)
 		if err != nil {
 			return err

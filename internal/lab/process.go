@@ -59,8 +59,8 @@ func (p *process) inside(f func() error) error {
 // start starts p, with any more descriptors from 3 on. The caller must call
 // watch for it unless there is an error.
 func (sv *supervisor) start(p *process, c Command, env []string, more ...uintptr) error {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+	ends, err := sv.newOutput()
+	if err != nil {
 		return err
 	}
 	defer unix.Close(ends[1])
@@ -94,6 +94,15 @@ func (sv *supervisor) start(p *process, c Command, env []string, more ...uintptr
 	return nil
 }
 
+// newOutput returns the lab's and a process's end of its standard output. That is a socket if it is to carry answers to pauses.
+func (sv *supervisor) newOutput() (ends [2]int, err error) {
+	if sv.config.Faults.Pause {
+		return unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	}
+	err = unix.Pipe2(ends[:], unix.O_CLOEXEC)
+	return ends, err
+}
+
 // inputFile returns a file in memory from which data can be read. Unlike a pipe,
 // it needs nobody to go on writing while the process reads.
 func inputFile(data []byte) (*os.File, error) {
@@ -122,6 +131,11 @@ func (sv *supervisor) watch(p *process) {
 		}
 		var e event.Event
 		isEvent := json.Unmarshal(line, &e) == nil && e.Kind != ""
+		if isEvent && e.Pause != "" {
+			sv.faults.Observe(&e, p)
+			_, _ = p.lines.Write([]byte{'\n'}) // It fails if the fault has killed p.
+			continue
+		}
 		if isEvent {
 			p.note(e)
 		}

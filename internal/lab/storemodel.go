@@ -41,7 +41,7 @@ func StartStoreModel(c StoreModelConfig) (*StoreModel, error) {
 		return nil, errors.New("the model of S3 stands only before a server at an http:// URL") // The URL may hold a password.
 	}
 	model := s3model.AWS().WithLimitShare(cmp.Or(c.LimitShare, 1))
-	model.RefusedShare = c.RefusedShare
+	model.RefusedShare, model.Seed = c.RefusedShare, c.Seed
 	l, err := network.Listen(c.Listen)
 	if err != nil {
 		return nil, err

@@ -132,6 +132,7 @@ type supervisor struct {
 	quota     chan struct{} // and for each that is running
 	linkSlots chan struct{} // and for each link, which outlives its worker
 	warm      warmPool
+	starts    startDraws
 	sandboxes sync.Map // as keys, until they are no longer remembered
 	starting  chan struct{}
 	running   sync.WaitGroup // processes that have not been reaped

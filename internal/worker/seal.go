@@ -104,7 +104,7 @@ func (r *Round) sendSeal(note []byte, prefixes []*Prefix) error {
 	seal.NextFile = r.FirstFile + len(r.files)
 	r.mu.Unlock()
 	if len(prefixes) > 0 {
-		r.record(event.Event{Kind: event.Sealed, Checkpoint: (&joblog.Checkpoint{Files: seal.Files}).Objects()})
+		defer r.w.announce(r.Attempt, event.Event{Kind: event.Sealed, Checkpoint: (&joblog.Checkpoint{Files: seal.Files}).Objects()})()
 	}
 	r.w.client.sendSeal(r.Attempt, seal)
 	return nil

@@ -11,15 +11,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"lockstep/test/cores"
 )
@@ -49,7 +45,6 @@ type result struct {
 // A runner runs jobs on the cores of this process, and keeps their results.
 type runner struct {
 	dir    string // for the jobs' output
-	cpus   []int  // the system's number for each core of the budget
 	budget *cores.Budget
 	start  time.Time
 
@@ -59,17 +54,7 @@ type runner struct {
 }
 
 func newRunner(dir string, out io.Writer) (*runner, error) {
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return nil, err
-	}
-	r := &runner{dir: dir, out: out, start: time.Now()}
-	for cpu := 0; len(r.cpus) < min(allowed.Count(), runtime.GOMAXPROCS(0)); cpu++ {
-		if allowed.IsSet(cpu) {
-			r.cpus = append(r.cpus, cpu)
-		}
-	}
-	r.budget = cores.NewBudget(len(r.cpus))
+	r := &runner{dir: dir, out: out, start: time.Now(), budget: cores.NewBudget(cores.Count())}
 	if err := os.RemoveAll(dir); err != nil {
 		return nil, err
 	}
@@ -98,12 +83,9 @@ func (r *runner) runOn(taken []int, j job) result {
 		return res
 	}
 	defer output.Close()
-	var cpus []string
-	for _, core := range taken {
-		cpus = append(cpus, strconv.Itoa(r.cpus[core]))
-	}
 	limit := hangLimit * time.Duration(j.cores) / time.Duration(len(taken))
-	cmd := exec.Command("taskset", "-c", strings.Join(cpus, ","), "sh", "-ec", j.command, "sh", limit.String())
+	line := cores.Pinned(taken, "sh", "-ec", j.command, "sh", limit.String())
+	cmd := exec.Command(line[0], line[1:]...)
 	cmd.Stdout, cmd.Stderr = output, output
 	res.err = cmd.Run()
 	res.took = time.Since(r.start) - res.began
@@ -158,7 +140,7 @@ func (r *runner) summarize() bool {
 		}
 	}
 	fmt.Fprintf(r.out, "\n%s%d of %d jobs failed, in %.0f s on %d cores. Their output is in %s.\n",
-		strings.Join(failed, ""), len(failed), len(r.results), time.Since(r.start).Seconds(), len(r.cpus), r.dir)
+		strings.Join(failed, ""), len(failed), len(r.results), time.Since(r.start).Seconds(), cores.Count(), r.dir)
 	return len(failed) == 0
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"path/filepath"
 	"slices"
@@ -65,18 +66,18 @@ func TestConformance(t *testing.T) {
 		},
 		"s3 with faults": func(t *testing.T) string {
 			_, proxy := proxied(t)
-			proxy.SetRule(s3proxy.Random(1, 0.25, s3proxy.Unavailable, s3proxy.LostReply))
+			proxy.SetRule(s3proxy.RandomByKey(1, 0.25, s3proxy.Unavailable, s3proxy.LostReply))
 			return "s3://" + s3server.Bucket
 		},
 	}
 	if *given != "" {
-		kinds = map[string]func(*testing.T) string{"given": func(*testing.T) string { return *given }}
+		kinds = map[string]func(*testing.T) string{"given": func(*testing.T) string { return *given + "/" + rand.Text() }}
 	}
 	for kind, start := range kinds {
 		t.Run(kind, func(t *testing.T) {
 			base := start(t)
 			for name, claim := range claims {
-				t.Run(name, func(t *testing.T) { claim(open(t, base+"/"+rand.Text()+"/out")) })
+				t.Run(name, func(t *testing.T) { claim(open(t, fmt.Sprintf("%s/%x/out", base, crc32.ChecksumIEEE([]byte(name))))) })
 			}
 		})
 	}

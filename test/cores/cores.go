@@ -7,8 +7,11 @@ package cores
 import (
 	"context"
 	"runtime"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 )
 
 // A Budget is a number of cores, of which each has at most one holder.
@@ -42,7 +45,36 @@ func (b *Budget) Take(n int) (taken []int, release func()) {
 	}
 }
 
-var ofProcess = NewBudget(runtime.GOMAXPROCS(0))
+// Count is how many cores this process has.
+func Count() int { return len(cpus) }
+
+// cpus has the system's number for each of them.
+var cpus = func() (all []string) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		panic(err)
+	}
+	for cpu := 0; len(all) < min(allowed.Count(), runtime.GOMAXPROCS(0)); cpu++ {
+		if allowed.IsSet(cpu) {
+			all = append(all, strconv.Itoa(cpu))
+		}
+	}
+	return all
+}()
+
+// Pinned returns a command line that runs another on some of this process's cores, and on no others.
+func Pinned(taken []int, command ...string) []string {
+	var list []string
+	for _, core := range taken {
+		list = append(list, cpus[core])
+	}
+	return append([]string{"taskset", "-c", strings.Join(list, ",")}, command...)
+}
+
+var ofProcess = NewBudget(Count())
+
+// Own is Take for a caller that pins its job to the cores.
+func Own(n int) (taken []int, release func()) { return ofProcess.Take(n) }
 
 // Take waits for n of this process's cores.
 func Take(n int) (release func()) {

@@ -24,6 +24,9 @@ func coordinatorFaults() map[string]scenario {
 			fmt.Sprintf(`{"on": {"event": "admitted", "nth": %d}, %s}`, workers+3, killSelf), // The first successor of those two, in whichever round.
 			on("shuffled", 6, `"do": "freeze", "self": true, "for": "5s"`), on("shuffled", 6, `"do": "kill", "role": "coordinator"`),
 		}},
+		"coordinators-die-before-they-tell": {faults: []string{
+			unsent(on("admitted", 0, killSelf)), unsent(on("opened", 2, killSelf)), unsent(on("saved", 4, killSelf)), unsent(on("committed", 0, killSelf)),
+		}},
 		"a-replaced-worker-finds-the-next-coordinator-first": {script: replacedWorkerComesFirst, faults: []string{
 			on("opened", 4, `"do": "cut-off", "ranks": [3], "from": ["rendezvous"]`),
 			on("shuffled", 4, `"do": "cut-off", "ranks": [3], "from": ["coordinator"], "for": "4s"`),

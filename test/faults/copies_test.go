@@ -2,10 +2,12 @@ package faults
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"lockstep/test/promises"
 	"lockstep/test/s3proxy"
@@ -31,6 +33,7 @@ func copyFaults() map[string]scenario {
 		all["copies-for-a-"+name+"-maker-in-the-build"] = overtaken(2, fault, "rows")
 		all["copies-for-a-"+name+"-owner-in-the-build"] = overtaken(1, fault, "answers").with("--rounds", "0", "--plan", "lookup")
 	}
+	all["right-join-tells-a-shuffles-keys-again"] = leftoverJob{how: "right", topology: "full"}.tellingAShufflesKeys()
 	for how, topology := range map[string]string{"right": "full", "full": "grid"} {
 		for _, plan := range []string{"lookup", "shuffle"} {
 			all[how+"-join-loses-match-flags-by-"+plan] = leftoverJob{how: how, topology: topology}.losingFlags(plan)
@@ -106,6 +109,36 @@ func (j leftoverJob) losingFlags(plan string) scenario {
 			}
 		},
 	}).with(noSpareQuota...).with("--plan", plan, "--rounds", "3", "--link-rate", "20mbit")
+}
+
+// tellingAShufflesKeys has two ranks, so that rank 1's buckets have one heir. In the first probe round rank 1 is frozen for good as it saves
+// its match flags, which never arrive. The heir is killed as it saves them in its place, and no heir is asked twice.
+func (j leftoverJob) tellingAShufflesKeys() scenario {
+	return j.withTables(scenario{faults: []string{`{"on": {"event": "sealed", "round": 3, "rank": 1}, "at": "200ms", ` + freezeSelf + `}`}, script: func(s *harness) {
+		var own firstValue
+		var standsIn atomic.Bool
+		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+			switch {
+			case r.Op != "put" || !stateOfRound3.MatchString(r.Key):
+				return s3proxy.None
+			case strings.Contains(r.Key, "/state/1/"):
+			case own.is(r.Key):
+				return s3proxy.None
+			default:
+				standsIn.Store(true)
+			}
+			return s3proxy.Stall
+		})
+		r := s.start()
+		s.check(r.Until(standsIn.Load))
+		frozen := s.injections()[0].Pid
+		slices.DeleteFunc(r.Processes("worker"), func(p *os.Process) bool { return p.Pid == frozen }).Signal(syscall.SIGKILL)
+		s.requireUnmatchedRows(s.succeed(r))
+		verdict, err := s.Judge()
+		if s.check(err); len(verdict.Told) == 0 {
+			s.Errorf("no keys were told again in the rounds %q", verdict.Labels)
+		}
+	}}).with("--workers", "2", "--concurrency", "2", "--plan", "shuffle", "--rounds", "3", "--link-rate", "80mbit")
 }
 
 func deathEverySecond(death, how string) scenario {

@@ -143,11 +143,25 @@ func drawLeftover(seed uint64) scenario {
 		"--nat", d.pick("cone", "cone=70,symmetric=30"), "--exchange", d.pick("direct", "direct", "direct", "store"))
 }
 
+// needNoFlags has, by the table that is held, the joins beside the inner one whose output needs none of its match flags.
+var needNoFlags = map[string][]string{"left": {"right"}, "right": {"left", "semi", "anti"}}
+
+// hadAFault reports whether the lab, the store or the end of a command may have disturbed the job.
+func (s *harness) hadAFault() bool {
+	return len(s.runs) > 1 || len(trial.Injections(s.events())) > 0 || s.Proxy != nil && s.Proxy.HasRule()
+}
+
 func (s *harness) requireUnmatchedRows(result trial.Result) {
 	s.Helper()
 	want, err := s.data.Unmatched()
 	s.check(err)
 	if notes := result.Notes; notes.FlagsLost != "" { // Only the table that is held has flags.
+		if how := s.data.How(); how != "inner" && !slices.Contains(needNoFlags[notes.BuildSide], how) {
+			s.Errorf("a %s join that holds the %s table has given up its match flags: %s", how, notes.BuildSide, notes.FlagsLost)
+		}
+		if !s.hadAFault() {
+			s.Errorf("match flags were given up without a fault: %s", notes.FlagsLost)
+		}
 		if notes.BuildSide == "left" && notes.Unmatched.Left == trial.NotCounted {
 			want.Left = trial.NotCounted
 		} else if notes.BuildSide == "right" && notes.Unmatched.Right == trial.NotCounted {

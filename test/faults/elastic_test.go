@@ -63,14 +63,14 @@ func TestAProgramThatNeedsEveryRankWaitsForOneOrFailsAndResumes(t *testing.T) {
 	for name, s := range stories {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			out, schedule, record := t.TempDir(), filepath.Join(t.TempDir(), "faults"), filepath.Join(t.TempDir(), eventsFile)
-			if err := os.WriteFile(schedule, []byte(`{"faults": [`+on("began", 2, s.fault)+`]}`), 0o666); err != nil {
+			out, file, record := t.TempDir(), filepath.Join(t.TempDir(), "faults"), filepath.Join(t.TempDir(), eventsFile)
+			if err := os.WriteFile(file, []byte(schedule(usualSeed, on("began", 2, s.fault))), 0o666); err != nil {
 				t.Fatal(err)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 			defer cancel()
 			args := slices.Concat([]string{"run", program, "--args", "320,80,0", "--out", out, "--workers", "8", "--memory", "1GiB", "--run-id", "night"}, s.flags)
-			result, err := command.Wait(command.New(ctx, command.Binary(t), nil, append(args, "--faults", schedule, "--round-timeout", s.timeout, "--events", record)...))
+			result, err := command.Wait(command.New(ctx, command.Binary(t), nil, append(args, "--faults", file, "--round-timeout", s.timeout, "--events", record)...))
 			if err != nil || result.Status != s.status || !slices.ContainsFunc(s.says, func(word string) bool { return strings.Contains(result.String(), word) }) {
 				t.Fatal(err, result)
 			}
@@ -79,7 +79,10 @@ func TestAProgramThatNeedsEveryRankWaitsForOneOrFailsAndResumes(t *testing.T) {
 			if _, unpublished := os.Stat(filepath.Join(out, "_SUCCESS")); err != nil || (unpublished != nil) != (s.status != 0) || s.status == 0 && launches > workers+2 {
 				t.Errorf("after %d launches, _SUCCESS has the error %v: %v", launches, unpublished, err)
 			}
-			command.Succeed(t, nil, args...)
+			requireInjected(t, []string{on("began", 2, s.fault)}, events)
+			judgeProgram(t, out, record)
+			command.Succeed(t, nil, append(args, "--events", record)...)
+			judgeProgram(t, out, record)
 			requireChores(t, out, 320)
 		})
 	}

@@ -4,6 +4,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -49,6 +50,8 @@ type scenario struct {
 	script func(*harness)
 	// calm says that no worker may be replaced.
 	calm bool
+	// seed, if set, takes the place of usualSeed.
+	seed uint64
 	// slow ones mostly wait, so they take fewer cores.
 	slow bool
 	// needsCores says that a lack of CPU would be one more fault, and one that the scenario does not allow for:
@@ -83,7 +86,7 @@ func TestFaults(t *testing.T) {
 	})
 	heavy := sync.OnceValues(func() (*trial.Data, error) { return fixture.FromSQL("heavy", lightVariants, heavySamples, largeGroups) })
 
-	play := func(name string, s scenario) {
+	play := func(name string, s scenario, own []int) {
 		t.Run(name, func(t *testing.T) {
 			var data *trial.Data
 			var err error
@@ -106,29 +109,40 @@ func TestFaults(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			s.play(t, name, data)
+			s.play(t, name, data, own)
 		})
 	}
-	playAll(play, func(s scenario) bool { return s.needsCores }, 2*workers)
+	playAll(play, func(s scenario) bool { return s.needsCores })
 	t.Parallel() // The package's other tests have waited until now.
 	// These spend most of their time waiting for a timeout or a link. The slow ones have a queue
 	// of their own, so that none of them starts last.
 	var queues sync.WaitGroup
-	queues.Go(func() { playAll(play, func(s scenario) bool { return !s.needsCores && s.slow }, 1) })
-	queues.Go(func() { playAll(play, func(s scenario) bool { return !s.needsCores && !s.slow }, 2) })
+	queues.Go(func() { playAll(play, func(s scenario) bool { return !s.needsCores && s.slow }) })
+	queues.Go(func() { playAll(play, func(s scenario) bool { return !s.needsCores && !s.slow }) })
 	queues.Wait()
 }
 
-// playAll plays the chosen scenarios, each once it has so many cores.
-func playAll(play func(name string, s scenario), chosen func(scenario) bool, coresEach int) {
+// cores returns how many the scenario's processes have to themselves. The S3 server, its proxies and the judge are not among those.
+func (sc scenario) cores() int {
+	switch {
+	case sc.needsCores:
+		return workers
+	case sc.slow && !sc.calm:
+		return 1
+	}
+	return 2
+}
+
+// playAll plays the chosen scenarios, each once it has its cores.
+func playAll(play func(name string, s scenario, own []int), chosen func(scenario) bool) {
 	all := allScenarios()
 	var running sync.WaitGroup
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		if chosen(all[name]) {
-			release := cores.Take(coresEach)
+			own, release := cores.Own(all[name].cores())
 			running.Go(func() {
 				defer release()
-				play(name, all[name])
+				play(name, all[name], own)
 			})
 		}
 	}
@@ -145,11 +159,12 @@ type harness struct {
 	runs []*trial.Run
 }
 
-func (sc scenario) play(t *testing.T, name string, data *trial.Data) {
+func (sc scenario) play(t *testing.T, name string, data *trial.Data, own []int) {
 	job, err := data.NewJob(name, sc.s3, slices.Concat(jobFlags, []string{"--plan", *plan}, sc.flags)...)
 	if err != nil {
 		t.Fatal(err)
 	}
+	job.Cores = own
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout+sc.longer)
 	s := &harness{T: t, Job: job, scenario: sc, data: data, ctx: ctx}
 	defer func() {
@@ -165,12 +180,12 @@ func (sc scenario) play(t *testing.T, name string, data *trial.Data) {
 		}
 		job.Close(t.Failed() || *keep)
 	}()
-	switch {
-	case sc.script != nil:
+	if sc.s3 {
+		s.holdCommit()
+	}
+	if sc.script != nil {
 		sc.script(s)
-	case sc.s3 && s.hasColdStarts():
-		s.succeedOnceInjected()
-	default:
+	} else {
 		s.succeed(s.start())
 	}
 	requireInjected(t, sc.faults, s.events())
@@ -194,11 +209,7 @@ func (s *harness) startWith(faults []string, flags ...string) *trial.Run {
 	if len(s.runs) == 0 {
 		faults = slices.Concat(s.faults, faults)
 	}
-	var schedule string
-	if len(faults) > 0 {
-		schedule = `{"seed": 1, "faults": [` + strings.Join(faults, ",\n") + `]}`
-	}
-	r, err := s.Start(s.ctx, schedule, flags...)
+	r, err := s.Start(s.ctx, schedule(cmp.Or(s.seed, usualSeed), faults...), flags...)
 	s.check(err)
 	s.runs = append(s.runs, r)
 	return r
@@ -277,6 +288,19 @@ func (s *harness) count(matches func(promises.Event) bool) (n int) {
 		}
 	}
 	return n
+}
+
+// usualSeed draws the victims, the cold starts and the store's stalls.
+const usualSeed = 1
+
+// schedule returns a file of faults, for each of which the writer of its event waits.
+func schedule(seed uint64, faults ...string) string {
+	return fmt.Sprintf(`{"seed": %d, "pause": true, "faults": [%s]}`, seed, strings.Join(faults, ",\n"))
+}
+
+// unsent moves a fault to before the messages that its event announces.
+func unsent(fault string) string {
+	return strings.Replace(fault, `{"event"`, `{"unsent": true, "event"`, 1)
 }
 
 // on returns a fault that is triggered by the first event of a kind, in a round unless

@@ -54,9 +54,14 @@ func killSealedRanks(round int) string {
 }
 
 // succeedWithSealsOfTheDead stalls the output of half of the ranks, and all that is dealt, until the successors have begun and all faults are injected.
+// In a shuffle a successor seals the same buckets again, and the later seal would count. So there its files never arrive.
 func (s *harness) succeedWithSealsOfTheDead(round int) trial.Result {
 	passes, released := regexp.MustCompile(fmt.Sprintf("part-0000[0-3]-%04d-0-", round)), make(chan struct{})
+	ofSuccessors := regexp.MustCompile(fmt.Sprintf("part-0000[12]-%04d-[1-9]", round))
 	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+		if r.Op == "part" && slices.Contains(s.flags, "shuffle") && ofSuccessors.MatchString(r.Key) {
+			return s3proxy.Stall
+		}
 		if f, _ := strings.CutPrefix(filepath.Base(withoutPosition(r.Key)), "part-"); r.Op == "part" && strings.Contains(f, fmt.Sprintf("-%04d-", round)) && !passes.MatchString("part-"+f) {
 			<-released
 		}
@@ -70,9 +75,7 @@ func (s *harness) succeedWithSealsOfTheDead(round int) trial.Result {
 	close(released)
 	s.check(err)
 	result := s.succeed(r)
-	if !slices.Contains(s.flags, "shuffle") { // There a successor may seal the same buckets again, and the later seal counts.
-		s.requireSealOfTheDead()
-	}
+	s.requireSealOfTheDead()
 	return result
 }
 

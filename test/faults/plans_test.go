@@ -17,7 +17,7 @@ var plan = flag.String("plan", "lookup", "the plan of every scenario that names 
 func planFaults() map[string]scenario {
 	all := map[string]scenario{}
 	for _, name := range []string{
-		"nothing-goes-wrong", "workers-killed-in-every-phase", "workers-killed-silently", "workers-killed-on-the-grid",
+		"nothing-goes-wrong", "workers-killed-in-every-phase", "workers-die-before-they-tell", "workers-killed-silently", "workers-killed-on-the-grid",
 		"workers-killed-exchanging-through-the-store", "workers-killed-redoing-the-round", "deaths-during-recovery", "all-workers-killed",
 	} {
 		all[name+"-by-shuffle"] = workerFaults[name].with("--plan", "shuffle")

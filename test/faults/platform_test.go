@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"strconv"
@@ -14,7 +13,6 @@ import (
 	"lockstep/test/command"
 	"lockstep/test/promises"
 	"lockstep/test/s3proxy"
-	"lockstep/test/trial"
 )
 
 var (
@@ -59,28 +57,56 @@ func platformFaults() map[string]scenario {
 		sc.s3, sc.slow, sc.flags = true, true, slices.Concat(sc.flags, cloud)
 		all[name+"-in-the-cloud"] = sc
 	}
+	for _, name := range []string{"nothing-goes-wrong-in-the-cloud", "coordinator-killed-in-rounds-in-the-cloud", "a-replacement-is-queued-until-the-timeout"} {
+		all[name+"-after-a-slow-start"] = afterASlowStart(all[name])
+	}
+	for what, request := range map[string]func(s3proxy.Record) bool{
+		"a-read":    func(r s3proxy.Record) bool { return r.Op == "get" && strings.Contains(r.Key, "/variants/") },
+		"an-upload": func(r s3proxy.Record) bool { return r.Op == "part" && strings.Contains(r.Key, "-0004-") },
+		"a-save":    func(r s3proxy.Record) bool { return r.Op == "put" && strings.HasSuffix(r.Key, "/log/00000005.json") },
+	} {
+		all[what+"-stalls-in-the-cloud"] = stallOnce(request)
+	}
 	return all
 }
 
-func (sc scenario) hasColdStarts() bool { return slices.Contains(sc.flags, "--cloud") }
-
-// succeedOnceInjected holds the commit back until every fault has been injected. Some wait for a new worker, and a job can end within one slow cold start.
-func (s *harness) succeedOnceInjected() {
-	var due atomic.Bool
-	injected, commit := context.WithCancel(s.ctx)
-	defer commit()
-	s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		if r.Op == "put" && strings.Contains(r.Key, "/log") && strings.Contains(r.Body, `"commit":true`) {
-			due.Store(true)
-			<-injected.Done()
+// afterASlowStart has a seed by which rank 6's first worker takes 3.9 s to start, and the others at most 1.2 s. So the job begins without it.
+func afterASlowStart(sc scenario) scenario {
+	const seed, rank, least = 1116, 6, 3900 * time.Millisecond
+	play := sc.script
+	if play == nil {
+		play = func(s *harness) { s.succeed(s.start()) }
+	}
+	sc.seed, sc.script = seed, func(s *harness) {
+		play(s)
+		events := s.events()
+		for _, e := range events {
+			if e.Kind == "started" && e.Rank == rank && e.Time.Sub(events[0].Time) < least {
+				s.Errorf("rank %d started after only %s", rank, e.Time.Sub(events[0].Time))
+			}
 		}
-		return s3proxy.None
-	})
-	r := s.start()
-	s.check(r.Until(func() bool { return due.Load() && trial.Distinct(s.injections()) >= len(s.faults) }))
-	commit()
-	s.succeed(r)
+	}
+	return sc
 }
+
+// stallOnce gives the first of some requests the longest stall of the model of S3, after which it is carried out.
+func stallOnce(chosen func(s3proxy.Record) bool) scenario {
+	const longestStall = 17 * time.Second
+	return scenario{s3: true, calm: true, slow: true, flags: cloud, script: func(s *harness) {
+		var stalled atomic.Bool
+		s.Proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
+			if chosen(r) && !stalled.Swap(true) {
+				time.Sleep(longestStall)
+			}
+			return s3proxy.None
+		})
+		if s.succeed(s.start()); !stalled.Load() {
+			s.Error("no request stalled")
+		}
+	}}
+}
+
+func (sc scenario) hasColdStarts() bool { return slices.Contains(sc.flags, "--cloud") }
 
 // goOnWithoutTheFrozen requires that a join waits neither for a worker to wake, nor for its place in the quota.
 func goOnWithoutTheFrozen(s *harness) {

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -57,7 +56,7 @@ func TestEveryCollectiveSurvivesFaults(t *testing.T) {
 }
 
 // onceInjected returns the path of a file that appears once so many faults have been injected into the job
-// in dir. The lab injects a fault after its event, and on a busy machine the job could have ended by then.
+// in dir. The job could otherwise end within the delay of one.
 func onceInjected(t *testing.T, dir string, faults int) string {
 	return onceSeen(t, dir, "injected", func(events []promises.Event) bool { return trial.Distinct(trial.Injections(events)) >= faults })
 }
@@ -146,8 +145,8 @@ func TestMain(m *testing.M) {
 }
 
 func runAndJudgeIn(t *testing.T, dir string, env, faults []string, program string, flags ...string) (out string, events []promises.Event) {
-	out, schedule, record := filepath.Join(dir, "out"), filepath.Join(dir, "faults.json"), filepath.Join(dir, eventsFile)
-	if err := os.WriteFile(schedule, []byte(`{"faults": [`+strings.Join(faults, ",\n")+`]}`), 0o666); err != nil {
+	out, file, record := filepath.Join(dir, "out"), filepath.Join(dir, "faults.json"), filepath.Join(dir, eventsFile)
+	if err := os.WriteFile(file, []byte(schedule(usualSeed, faults...)), 0o666); err != nil {
 		t.Fatal(err)
 	}
 	lockstep := cmp.Or(*binary, command.Binary(t))
@@ -157,7 +156,7 @@ func runAndJudgeIn(t *testing.T, dir string, env, faults []string, program strin
 	defer cores.Take(programCores)()
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	defer cancel()
-	args := append([]string{"run", program, "--out", out, "--faults", schedule, "--events", record}, flags...)
+	args := append([]string{"run", program, "--out", out, "--faults", file, "--events", record}, flags...)
 	result, err := command.Wait(command.New(ctx, lockstep, env, args...))
 	if err != nil || result.Status != 0 {
 		t.Error(err, result)
@@ -168,8 +167,13 @@ func runAndJudgeIn(t *testing.T, dir string, env, faults []string, program strin
 			}
 		})
 	}
+	return out, judgeProgram(t, out, record)
+}
 
-	events, err = promises.ReadLines[promises.Event](record)
+// judgeProgram judges a program's output and its file of events, and returns those.
+func judgeProgram(t *testing.T, out, record string) []promises.Event {
+	t.Helper()
+	events, err := promises.ReadLines[promises.Event](record)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -180,5 +184,5 @@ func runAndJudgeIn(t *testing.T, dir string, env, faults []string, program strin
 	if err != nil {
 		t.Error(err)
 	}
-	return out, events
+	return events
 }

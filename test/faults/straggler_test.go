@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"testing"
 
-	"lockstep/internal/coordinator/detector"
 	"lockstep/internal/coordinator/machine"
 	"lockstep/test/promises"
 )
@@ -14,17 +13,14 @@ import (
 var (
 	shortOfCPU = on("shuffled", 2, `"do": "throttle", "cores": 0.01, "ranks": [2]`)
 	slowLink   = on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [2]`)
-	lossyLink  = on("shuffled", 2, `"do": "lose", "loss": 0.2, "ranks": [2], "from": ["peers", "store"]`)
-	// Now and then this loses a heartbeat so often in a row that it is 3 s late, which no coordinator can tell from a freeze.
-	lossyToAll = on("shuffled", 2, `"do": "lose", "loss": 0.2, "ranks": [2]`)
+	// This names all parties, since each then has a pattern of losses to itself. So the rows do not decide how often in a row a heartbeat is lost.
+	lossyLink = on("shuffled", 2, `"do": "lose", "loss": 0.2, "ranks": [2], "from": ["peers", "store", "coordinator", "rendezvous"]`)
 )
 
 var stragglerFaults = map[string]scenario{
 	"a-straggler-short-of-cpu":    worksAround(shortOfCPU),
 	"a-straggler-on-a-slow-link":  worksAround(slowLink),
 	"a-straggler-on-a-lossy-link": worksAround(lossyLink),
-
-	"a-straggler-whose-heartbeats-are-lost-too": worksAround(lossyToAll),
 	// So many are late only once they have taken about eight times as long as the healthy ones.
 	"half-are-stragglers": {s3: true, calm: true, slow: true, needsCores: true, script: goOnWithoutTheSlowHalf,
 		faults: []string{on("shuffled", 2, `"do": "slow", "rate": "2mbit", "ranks": [1, 2, 5, 6]`)}},
@@ -40,19 +36,11 @@ func evictions(events []promises.Event) []promises.Event {
 	return slices.DeleteFunc(events, func(e promises.Event) bool { return e.Kind != "evicted" })
 }
 
-// wasSilenced reports whether only rank 2 lost a worker, and that since the coordinator heard nothing of it.
-func wasSilenced(evicted []promises.Event) bool {
-	return len(evicted) == 1 && evicted[0].Rank == 2 && (evicted[0].Reason == detector.Frozen || evicted[0].Reason == detector.Gone)
-}
-
 // worksAround requires that others do the slow worker's work, both what it serves and its own share, and that nobody is replaced.
 func worksAround(fault string) scenario {
 	return scenario{s3: true, flags: cloud, faults: []string{fault}, script: func(s *harness) {
 		result := s.succeed(s.start())
-		switch evicted := evictions(s.events()); {
-		case fault == lossyToAll && wasSilenced(evicted):
-			return
-		case len(evicted) > 0:
+		if evicted := evictions(s.events()); len(evicted) > 0 {
 			s.Errorf("evicted: %+v", evicted)
 		}
 		if won(result, 0, 2, "") == 0 || !s.hasLeft(0, 2) {

@@ -3,6 +3,7 @@ package faults
 import (
 	"testing"
 
+	"lockstep/internal/coordinator/detector"
 	"lockstep/test/command"
 	"lockstep/test/duck"
 	"lockstep/test/promises"
@@ -14,7 +15,7 @@ func submitterFaults() map[string]scenario {
 	all := map[string]scenario{
 		// The relay's kernel goes on acknowledging all that the coordinator sends to these.
 		"submitter-behind-nat-loses-workers": {script: findsEachKindOfLoss, faults: []string{
-			on("shuffled", 3, killSelf), on("shuffled", 4, vanishSelf), on("opened", 6, `"do": "freeze", "ranks": [2]`),
+			on("shuffled", 3, killSelf), on("shuffled", 4, vanishSelf), unsent(on("opened", 6, `"do": "freeze", "ranks": [2]`)),
 		}},
 		"submitter-behind-nat-loses-coordinators": {calm: true, faults: []string{
 			on("opened", 2, killSelf), on("accepted", 4, vanishSelf), on("saved", 6, freezeSelf+`, "for": "5s"`),
@@ -51,6 +52,24 @@ func findsEachKindOfLoss(s *harness) {
 		if fault.Kind == "fault" && s.count(func(e promises.Event) bool { return e.Kind == "evicted" && e.Holder == fault.Holder }) == 0 {
 			s.Errorf("%v was not found after the fault %s", fault.Holder, fault.Reason)
 		}
+	}
+}
+
+// A join gives a rank that it waits for the same short time for both. Only a program that needs every rank tells them apart.
+func TestFromBehindNATAVanishedWorkerIsToldFromAFrozenOne(t *testing.T) {
+	t.Parallel()
+	faults := []string{
+		// A silence that ends makes the coordinator more patient with silence, so the two timeouts are then seconds apart.
+		on("began", 1, `"do": "freeze", "ranks": [0], "for": "1600ms"`),
+		on("began", 2, `"do": "kill-silently", "ranks": [1]`), on("began", 3, `"do": "freeze", "ranks": [2]`),
+	}
+	_, events := runProgram(t, faults, "testdata/chores", "--args", "96,32,0", "--workers", "4", "--memory", "1GiB", "--submitter-nat")
+	reasons := map[int]string{}
+	for _, e := range evictions(events) {
+		reasons[e.Rank] = e.Reason
+	}
+	if reasons[1] != detector.Gone || reasons[2] != detector.Frozen {
+		t.Errorf("by rank, workers were replaced for these reasons: %v", reasons)
 	}
 }
 

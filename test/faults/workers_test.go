@@ -2,7 +2,6 @@ package faults
 
 import (
 	"fmt"
-	"math"
 	"syscall"
 	"time"
 
@@ -18,12 +17,8 @@ const (
 
 var workerFaults = map[string]scenario{
 	"nothing-goes-wrong": {s3: true, calm: true, needsCores: true, script: func(s *harness) {
-		// If the machine holds a worker up for half a second, others rightly read its buckets to answer for it.
-		heldUpIn := math.MaxInt
-		for _, c := range s.succeed(s.start()).Notes.SecondCopies.Work {
-			heldUpIn = min(heldUpIn, c.Round)
-		}
-		if n := s.count(func(e promises.Event) bool { return e.Kind == "restored" && e.Round < heldUpIn }); n > 0 {
+		s.requireUnmatchedRows(s.succeed(s.start()))
+		if n := s.count(func(e promises.Event) bool { return e.Kind == "restored" }); n > 0 {
 			s.Errorf("a clean run read %d checkpoints back", n)
 		}
 		verdict, err := s.Judge()
@@ -40,6 +35,10 @@ var workerFaults = map[string]scenario{
 	"workers-killed-in-every-phase": {s3: true, faults: []string{
 		on("started", 0, killSelf), on("meshed", 0, killSelf), on("shuffled", 2, killSelf), on("stepped", 3, killSelf),
 		on("finished", 4, killSelf), on("began", 5, killSelf), on("saved", 5, `"do": "kill"`), on("sealed", 6, killSelf), on("shuffled", lastRound, killSelf),
+	}},
+	"workers-die-before-they-tell": {s3: true, faults: []string{
+		unsent(on("finished", 2, killSelf)), unsent(on("sealed", 3, killSelf)), unsent(on("finished", 4, vanishSelf)),
+		unsent(on("sealed", lastRound, vanishSelf)), unsent(on("finished", lastRound, killSelf)),
 	}},
 	"workers-killed-silently": {faults: []string{
 		on("started", 0, vanishSelf), on("finished", 2, vanishSelf), on("shuffled", 4, `"do": "kill-silently", "count": 2`), on("sealed", 6, vanishSelf),

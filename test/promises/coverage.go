@@ -186,8 +186,8 @@ type coverage struct {
 	// kept and discarded count its files. short says that a rank lacked memory in the last round, and void that this undid the round.
 	kept, discarded int
 	short, void     bool
-	// unplaced says that rows were dealt that were of no rank's share, so that no plan need have put them in a file.
-	unplaced bool
+	// unplaced counts the rows that were dealt from beyond the ranks' shares, and that no plan has put in a file.
+	unplaced int64
 }
 
 // A place is a file, and the number of its first row.
@@ -196,14 +196,16 @@ type place struct {
 	base int64
 }
 
-// add notes that an action has done some rows.
-func (c *coverage) add(action string, rows []span) {
+// add notes that an action has done some rows, and returns how many of them are known to be in files.
+func (c *coverage) add(action string, rows []span) (located int64) {
 	c.numbered[action] = append(c.numbered[action], rows...)
 	for file, spans := range c.placed {
 		for _, s := range within(rows, spans) {
 			c.done[file.url] = append(c.done[file.url], span{s.From - file.base, s.To - file.base})
+			located += s.To - s.From
 		}
 	}
+	return located
 }
 
 func (c *coverage) locate(work int, shares []share) {
@@ -280,7 +282,7 @@ func (j *judge) checkWhole(c *coverage) {
 		j.checkOnce(spans, rows, file)
 		located += countOf(spans)
 	}
-	j.require(Coverage, located == c.count() || c.unplaced, "the job is committed with %d probe rows done, which are %d rows of files", c.count(), located)
+	j.require(Coverage, located+c.unplaced == c.count(), "the job is committed with %d probe rows done, which are %d rows of files", c.count(), located)
 	for action, spans := range c.numbered {
 		j.checkOnce(spans, c.all.To, "the probe table, by a "+action)
 	}
@@ -391,12 +393,13 @@ func (j *judge) checkDone(round int, t *task, d done, c *coverage) {
 	switch w.Action {
 	case "scan":
 		j.require(Coverage, d.Read == countOf(d.Units) && (d.decided() == d.Read || !t.decidesAll()), "round %d has the seal %+v", round, d)
-		if given = d.Units; d.Share < len(shares) {
-			given = rowsOf(d.Work, shares[d.Share])
-		} else {
-			c.unplaced = true
+		located := c.add(w.Action, d.Units)
+		if d.Share >= len(shares) { // The round has more shares than ranks, and its plan leaves the others out.
+			c.unplaced += countOf(d.Units) - located
+			j.require(Coverage, within(d.Units, rowsOf(d.Work, shares...)) == nil, "round %d has the seal %+v, whose rows are of a rank's share", round, d)
+			return
 		}
-		c.add(w.Action, d.Units)
+		given = rowsOf(d.Work, shares[d.Share])
 	case "load":
 		rows := rowsOf(d.Work-1, shares...)
 		if c.passes[fmt.Sprint(rows)] == nil {

@@ -98,6 +98,7 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 			s.note(lastSave, 0, unitsOf(0, 5), unitsOf(0, 6), `"Read": 5`, `"Read": 6`, `"Matched": 5`, `"Matched": 6`)
 		}},
 		{"a seal of rows that its share lacks", Coverage, func(s *fakeRecord) { s.note(lastSave, 0, `"Share": 0`, `"Share": 1`) }},
+		{"a seal of a rank's rows that names a share beyond the ranks", Coverage, func(s *fakeRecord) { s.note(lastSave, 0, `"Share": 0`, `"Share": 9`) }},
 		{"a seal that is only a hint", Coverage, func(s *fakeRecord) { s.note(lastSave, 0, `"Share"`, `"Says": "weighed", "Share"`) }},
 		{"a seal of more rows than its prefix has", Coverage, func(s *fakeRecord) { s.note(lastSave, 0, `"Written": 5`, `"Written": 6`) }},
 		{"buckets that are joined twice", Coverage, func(s *fakeRecord) { s.shuffle(lastSave, 5, unitsOf(5, 5), unitsOf(4, 5)) }},

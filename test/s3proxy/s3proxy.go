@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -59,6 +60,17 @@ func Random(seed uint64, share float64, faults ...Fault) Rule {
 	}
 }
 
+// RandomByKey is Random with draws of their own for each kind of request about each key. So a request's fault
+// does not depend on how it falls among the others. It suits clients whose keys are the same in every run.
+func RandomByKey(seed uint64, share float64, faults ...Fault) Rule {
+	var rules sync.Map
+	return func(r Record) Fault {
+		name := fmt.Sprint(r.Op, " ", r.Key, " ", r.Part, " ", r.Range)
+		rule, _ := rules.LoadOrStore(name, Random(seed<<32^uint64(crc32.ChecksumIEEE([]byte(name))), share, faults...))
+		return rule.(Rule)(r)
+	}
+}
+
 // Proxy is a running proxy on the loopback interface. It holds each body in
 // memory, so it is for checking, not for timing.
 type Proxy struct {
@@ -70,6 +82,7 @@ type Proxy struct {
 
 	mu      sync.Mutex
 	rule    Rule
+	gate    func(Record)
 	log     io.Writer
 	records []Record
 }
@@ -104,6 +117,20 @@ func (p *Proxy) SetRule(rule Rule) {
 	p.rule = rule
 }
 
+// HasRule reports whether requests may now get faults.
+func (p *Proxy) HasRule() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.rule != nil
+}
+
+// SetGate has each request wait for gate to return, before any rule is applied to it.
+func (p *Proxy) SetGate(gate func(Record)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.gate = gate
+}
+
 // Records returns the requests so far, in the order of their ends.
 func (p *Proxy) Records() []Record {
 	p.mu.Lock()
@@ -130,8 +157,11 @@ func (p *Proxy) serve(w http.ResponseWriter, req *http.Request) {
 	r := describe(req, body)
 	r.Start = start
 	p.mu.Lock()
-	rule := p.rule
+	rule, gate := p.rule, p.gate
 	p.mu.Unlock()
+	if gate != nil {
+		gate(r)
+	}
 	if rule != nil {
 		r.Fault = rule(r)
 	}

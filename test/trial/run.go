@@ -17,6 +17,7 @@ import (
 
 	"lockstep/internal/proc"
 	"lockstep/test/command"
+	"lockstep/test/cores"
 	"lockstep/test/promises"
 )
 
@@ -115,7 +116,12 @@ func (j *Job) Start(ctx context.Context, faults string, flags ...string) (*Run, 
 	}
 	defer messages.Close()
 	fmt.Fprintln(messages, "lockstep", strings.Join(args, " "))
-	r.cmd = command.New(ctx, j.data.fixture.binary, j.env, args...)
+	line, env := append([]string{j.data.fixture.binary}, args...), j.env
+	if j.Cores != nil {
+		// With one thread, a process would never do two things at once.
+		line, env = cores.Pinned(j.Cores, line...), append([]string{"GOMAXPROCS=2"}, env...)
+	}
+	r.cmd = command.New(ctx, line[0], env, line[1:]...)
 	r.cmd.Stdout, r.cmd.Stderr = messages, messages
 	if err := r.cmd.Start(); err != nil {
 		return nil, err

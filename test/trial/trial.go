@@ -209,6 +209,8 @@ type Job struct {
 	Out string
 	// Proxy is the job's way to S3, or nil if it uses a directory.
 	Proxy *s3proxy.Proxy
+	// Cores, if set, are those of package cores on which its commands run.
+	Cores []int
 
 	data     *Data
 	prefix   string

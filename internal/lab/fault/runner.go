@@ -43,6 +43,7 @@ type Runner[V Victim] struct {
 
 type armed[V Victim] struct {
 	trigger Trigger
+	moment  event.Moment
 	self    bool
 	seen    int
 	fire    func(writer V)
@@ -57,7 +58,7 @@ func Run[V Victim](ctx context.Context, s Schedule, lab Lab[V]) *Runner[V] {
 		fire := func(writer V) { r.fire(ctx, f, writer, rng) }
 		switch {
 		case f.On != nil:
-			r.armed = append(r.armed, &armed[V]{trigger: *f.On, self: f.Self, fire: fire})
+			r.armed = append(r.armed, &armed[V]{trigger: *f.On, moment: s.moment(f.On), self: f.Self, fire: fire})
 		case f.At == 0 && f.Every == 0 && f.Everywhere():
 			lab.Inject(f, nil)
 		default:
@@ -79,7 +80,7 @@ func (r *Runner[V]) takeTriggered(e *event.Event, writer V) (triggered []*armed[
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.armed = slices.DeleteFunc(r.armed, func(a *armed[V]) bool {
-		if !a.trigger.matches(e) {
+		if a.moment != e.Pause || !a.trigger.matches(e) {
 			return false
 		}
 		// A process may write more events before a kill reaches it. Those must not use up a fault that is meant for their writer.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
@@ -65,6 +66,32 @@ type Schedule struct {
 	Seed   uint64  `json:"seed,omitempty"` // of every choice that is left open
 	Faults []Fault `json:"faults,omitempty"`
 	Random *Random `json:"random,omitempty"`
+	// Pause makes the writer of a trigger's event wait until the lab has acted. It is off because each event
+	// of such a kind then costs a round trip to the lab. Turn it on in tests. See journal/faults-without-chance.md.
+	Pause bool `json:"pause,omitempty"`
+}
+
+// moment returns where the writer of t's event waits, or nothing if it does not.
+func (s Schedule) moment(t *Trigger) event.Moment {
+	switch {
+	case !s.Pause:
+		return ""
+	case t.Unsent:
+		return event.Before
+	}
+	return event.After
+}
+
+// Pauses returns the value of event.PauseVariable for the lab's processes.
+func (s Schedule) Pauses() string {
+	var pauses []string
+	for _, f := range s.All() {
+		if s.Pause && f.On != nil {
+			pauses = append(pauses, event.Pause(f.On.Event, s.moment(f.On)))
+		}
+	}
+	slices.Sort(pauses)
+	return strings.Join(slices.Compact(pauses), " ")
 }
 
 // Fault says when to do what to whom.
@@ -96,6 +123,8 @@ type Trigger struct {
 	Rank   *wire.Rank  `json:"rank,omitempty"`
 	Reason string      `json:"reason,omitempty"`
 	Nth    int         `json:"nth,omitempty"`
+	// Unsent has the writer pause before it sends the messages that the event announces, and not after.
+	Unsent bool `json:"unsent,omitempty"`
 }
 
 // Random asks for faults drawn from the seed.
@@ -130,6 +159,9 @@ func (s Schedule) Check() error {
 	for i, f := range s.Faults {
 		if err := f.Check(); err != nil {
 			return fmt.Errorf("fault %d: %w", i+1, err)
+		}
+		if f.On != nil && f.On.Unsent && !s.Pause {
+			return fmt.Errorf(`fault %d: "unsent" needs "pause"`, i+1)
 		}
 	}
 	if s.Random != nil {

@@ -30,6 +30,17 @@ type Loss struct {
 	In, Out bool
 	Parties []netip.Prefix // at the other end; everyone if empty
 	Share   float64
+	// Seed, unless it is zero, fixes which packets are lost, by their order among those of one party and direction.
+	Seed uint32
+}
+
+// draw picks the lost packets of one of the two directions.
+func (l Loss) draw(direction uint32) clause {
+	if l.Seed == 0 {
+		return withProbability(l.Share, &expr.Numgen{Register: 1, Modulus: drawRange, Type: unix.NFT_NG_RANDOM})
+	}
+	return withProbability(l.Share, &expr.Numgen{Register: 1, Modulus: math.MaxInt32, Type: unix.NFT_NG_INCREMENTAL},
+		&expr.Hash{SourceRegister: 1, DestRegister: 1, Length: 4, Modulus: drawRange, Seed: l.Seed<<2 | direction<<1 | 1, Type: expr.HashTypeJenkins})
 }
 
 // Workers returns the addresses at which workers know each other.
@@ -40,16 +51,15 @@ func (l *Attachment) Drop(loss Loss) (Undo, error) {
 	if len(loss.Parties) == 0 {
 		loss.Parties = []netip.Prefix{everywhere}
 	}
-	lost := withProbability(loss.Share, &expr.Numgen{Register: 1, Modulus: drawRange, Type: unix.NFT_NG_RANDOM})
 	return l.network.addFaultRules(l.veth.upper, func(r *ruleset, t *nftables.Table) {
 		out := r.rawChain(t, "out", nftables.ChainHookPrerouting)
 		in := r.rawChain(t, "in", nftables.ChainHookPostrouting)
 		for _, p := range loss.Parties {
 			if loss.Out {
-				r.add(out, entering(l.veth.upperIndex), to(p), lost, drop)
+				r.add(out, entering(l.veth.upperIndex), to(p), loss.draw(0), drop)
 			}
 			if loss.In {
-				r.add(in, leaving(l.veth.upperIndex), from(p), lost, drop)
+				r.add(in, leaving(l.veth.upperIndex), from(p), loss.draw(1), drop)
 			}
 		}
 	})

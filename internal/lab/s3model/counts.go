@@ -1,7 +1,9 @@
 package s3model
 
 import (
+	"cmp"
 	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,8 @@ type Counts struct {
 	reads, writes [countedBuckets]secondCount
 
 	servedReads, servedWrites, refused, stalled atomic.Int64
+	// drawn is how many requests have had their chance to stall.
+	drawn atomic.Uint64
 }
 
 // Totals returns the counts of all requests so far.
@@ -73,7 +77,8 @@ func (c *Counts) Admit(bucket, method string, limit int) bool {
 
 // Stall draws and counts a stall for a body of some length, which is -1 if it is not known.
 func (c *Counts) Stall(m Model, length int64) time.Duration {
-	stall := m.stall(max(length, 0))
+	draws := rand.New(rand.NewPCG(cmp.Or(m.Seed, rand.Uint64()), c.drawn.Add(1)))
+	stall := m.stall(draws, max(length, 0))
 	if stall > 0 {
 		c.stalled.Add(1)
 	}

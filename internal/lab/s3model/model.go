@@ -23,6 +23,8 @@ type Model struct {
 	ConnectionRate float64
 	// RefusedShare is the share of requests that find no room even in an idle bucket.
 	RefusedShare float64
+	// Seed, unless it is zero, fixes which requests stall, by their order, and for how long.
+	Seed uint64
 }
 
 // StallRange is a share of all stalls, whose lengths are spread evenly.
@@ -90,17 +92,17 @@ func (m Model) Wait(method string) time.Duration {
 }
 
 // stall draws how much longer a request waits that moves so many bytes, which is seldom more than zero.
-func (m Model) stall(bytes int64) time.Duration {
-	if rand.Float64() >= m.StallsPerRequest+m.StallsPerByte*float64(bytes) {
+func (m Model) stall(draws *rand.Rand, bytes int64) time.Duration {
+	if draws.Float64() >= m.StallsPerRequest+m.StallsPerByte*float64(bytes) {
 		return 0
 	}
-	drawn, lengths := rand.Float64(), StallRange{}
+	drawn, lengths := draws.Float64(), StallRange{}
 	for _, lengths = range m.StallLengths {
 		if drawn -= lengths.Share; drawn < 0 {
 			break
 		}
 	}
-	return lengths.From + rand.N(lengths.To-lengths.From+1)
+	return lengths.From + time.Duration(draws.Int64N(int64(lengths.To-lengths.From+1)))
 }
 
 // transfer is how long so many bytes take at the rate of one connection.

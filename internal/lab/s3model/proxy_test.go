@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"io"
 	"math"
+	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -110,10 +111,11 @@ func TestWaitsHaveTheMeasuredShape(t *testing.T) {
 
 func TestOneRequestIn100000StallsAndOneMoreInEvery12GB(t *testing.T) {
 	const expected = 400
+	draws := mathrand.New(mathrand.NewPCG(1, 0))
 	for bytes, requests := range map[int64]int{0: expected * 100_000, 120e6: expected * 100} {
 		m, stalls := AWS(), 0
 		for range requests {
-			stall := m.stall(bytes)
+			stall := m.stall(draws, bytes)
 			if stall == 0 {
 				continue
 			}
@@ -128,15 +130,30 @@ func TestOneRequestIn100000StallsAndOneMoreInEvery12GB(t *testing.T) {
 	}
 }
 
+func TestASeedFixesTheStalls(t *testing.T) {
+	stalls := func(seed uint64) (all []time.Duration) {
+		m, counts := AWS(), new(Counts)
+		m.Seed = seed
+		for range 100 {
+			all = append(all, counts.Stall(m, 6e9))
+		}
+		return all
+	}
+	if first := stalls(1); !slices.Equal(first, stalls(1)) || slices.Equal(first, stalls(2)) || slices.Equal(stalls(0), stalls(0)) {
+		t.Error("the stalls must be the same for one seed, and differ for another and for none")
+	}
+}
+
 func TestAThousandFunctionsThatWriteAreAsLateAsWasMeasured(t *testing.T) {
 	const fleets, functions, written = 400, 1000, 512 << 20
+	draws := mathrand.New(mathrand.NewPCG(1, 0))
 	for _, parts := range []int64{8, 64} {
 		m, over, worst := AWS(), map[time.Duration]float64{}, make([]time.Duration, fleets)
 		measured := map[time.Duration]float64{time.Second: 45, 3 * time.Second: 24, 8 * time.Second: 9}
 		for i := range fleets * functions {
 			var late time.Duration
 			for range parts {
-				late += m.stall(written / parts)
+				late += m.stall(draws, written/parts)
 			}
 			for seconds := range measured {
 				if late > seconds {

@@ -51,7 +51,7 @@ type coordinatorFlags struct {
 	listen, advertise, config, out string
 	standby                        bool
 	build                          build.ID // this process's
-	events                         io.Writer
+	events                         *event.Recorder
 }
 
 func coordinate(args []string, programs []Program, own build.ID) int {
@@ -81,9 +81,10 @@ func coordinate(args []string, programs []Program, own build.ID) int {
 			return exitUsage
 		}
 	}
-	events := backlog.New(claimStdout(), backlog.Patience) // The command may be stopped.
+	stdout := claimStdout()
+	events := backlog.New(stdout, backlog.Patience) // The command may be stopped.
 	defer func() { _ = events.Close(context.Background()) }()
-	f.events = events
+	f.events = newRecorder(events, stdout, identity.Coordinator)
 	// An interrupt ends the job. SIGTERM is aimed at this process, as when its
 	// machine is drained, and is left to kill it so that another takes over.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -199,7 +200,7 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 		return nil, err
 	}
 	c := coordinator.Coordinator{
-		Config: config, Build: f.shown(config), Authority: authority, Events: event.NewRecorder(f.events, string(identity.Coordinator)),
+		Config: config, Build: f.shown(config), Authority: authority, Events: f.events,
 		Listener: listener, Address: f.advertised(listener.Addr().String()),
 		Launch: launcher.Launch, AtQuota: launcher.AtQuota, Crash: launcher.Crash, Inputs: programs[i].Inputs, Ahead: programs[i].Ahead, Plan: programs[i].Plan, Deal: programs[i].Deal,
 	}

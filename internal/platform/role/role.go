@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/coordinator/machine"
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/identity"
+	"lockstep/internal/report/event"
 	"lockstep/internal/worker"
 	"lockstep/store"
 )
@@ -57,11 +58,16 @@ func Requested(args []string) bool {
 // claimStdout returns the standard output, for events alone: an event counts only if it begins
 // a line. What the program prints goes to the standard error from now on, also through
 // loggers that it has made already. A copy of the descriptor would cost a full mesh a link.
-func claimStdout() io.Writer {
+func claimStdout() io.ReadWriter {
 	events := *os.Stdout
 	*os.Stdout = *os.Stderr
 	fmt.Fprintln(&events) // The program may have begun a line.
 	return &events
+}
+
+// newRecorder returns one that pauses where a lab has asked for that. The lab answers on the standard output, which is then a socket.
+func newRecorder(events io.Writer, stdout io.Reader, role identity.Role) *event.Recorder {
+	return event.NewRecorder(events, string(role)).PauseAt(os.Getenv(event.PauseVariable), stdout)
 }
 
 // Main serves the role that args request, and returns the exit status.

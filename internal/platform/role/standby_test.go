@@ -20,6 +20,7 @@ import (
 	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
+	"lockstep/internal/report/event"
 	"lockstep/store"
 )
 
@@ -42,7 +43,7 @@ func TestAStandbyThatFinishesAJobTellsItsCommand(t *testing.T) {
 	t.Setenv(identity.SecretVariable, identity.NewSecret())
 	free := it.Must(net.Listen("tcp4", "127.83.41.7:0")) // Nobody else takes a port at that address.
 	free.Close()
-	flags := coordinatorFlags{standby: true, out: orphan(t, joblog.Plan{Commit: true}), listen: free.Addr().String(), events: io.Discard}
+	flags := coordinatorFlags{standby: true, out: orphan(t, joblog.Plan{Commit: true}), listen: free.Addr().String(), events: event.NewRecorder(io.Discard, "")}
 	patience, giveUp := context.WithTimeout(t.Context(), time.Minute)
 	defer giveUp()
 	var heard atomic.Pointer[report.Report]
@@ -88,7 +89,7 @@ func TestAStandbyWaitsForItsPort(t *testing.T) {
 	defer taken.Close()
 	ctx, cancel := context.WithTimeoutCause(t.Context(), 6*time.Second, coordinator.ErrOver)
 	defer cancel()
-	flags := coordinatorFlags{standby: true, out: dir, listen: taken.Addr().String(), events: io.Discard}
+	flags := coordinatorFlags{standby: true, out: dir, listen: taken.Addr().String(), events: event.NewRecorder(io.Discard, "")}
 	if _, err := flags.run(ctx, []Program{{}}); !errors.Is(err, coordinator.ErrOver) {
 		t.Errorf("it has given up: %v", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -19,7 +20,6 @@ import (
 	"lockstep/internal/proc"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/identity"
-	"lockstep/internal/report/event"
 	"lockstep/internal/worker"
 	"lockstep/store"
 )
@@ -40,7 +40,8 @@ const exitUnfit = 1
 func onPlatform() bool { return os.Getenv(launch.RuntimeVariable) != "" }
 
 func work(programs []Program, own build.ID) int {
-	serve, events := launch.Serve, claimStdout()
+	stdout := claimStdout()
+	serve, events := launch.Serve, io.Writer(stdout)
 	if !onPlatform() {
 		ticket, found := launch.TakeTicket()
 		if !found {
@@ -55,7 +56,7 @@ func work(programs []Program, own build.ID) int {
 	// Its connections, and what it has learnt of the store, last from one invocation to the next.
 	stores := store.NewClient(store.Limits{})
 	host := worker.Host{
-		Events:   event.NewRecorder(events, string(identity.Worker)),
+		Events:   newRecorder(events, stdout, identity.Worker),
 		Build:    own,
 		Programs: map[string]worker.Program{},
 		Prepare:  func(s *control.Settings) { prepare(s, stores) },

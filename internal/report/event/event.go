@@ -84,6 +84,8 @@ type Event struct {
 	RunID      string          `json:"run_id,omitempty"`
 	Reason     string          `json:"reason,omitempty"`
 	Detail     json.RawMessage `json:"detail,omitempty"`
+	// Pause is set in a line that only the lab reads: see Recorder.PauseAt.
+	Pause Moment `json:"pause,omitempty"`
 }
 
 // Object is one object of a checkpoint: saved state, or a staged output file.
@@ -98,6 +100,10 @@ type Recorder struct {
 	mu   sync.Mutex
 	out  *json.Encoder
 	role string
+
+	pausing sync.Mutex // held until the lab has answered
+	pauses  []string
+	answers io.Reader
 }
 
 // NewRecorder returns a Recorder that writes each event to w in one write.
@@ -108,6 +114,20 @@ func NewRecorder(w io.Writer, role string) *Recorder {
 // Record stamps e with the time and the role, and writes it. A job does not
 // stop because nobody is listening, so errors are ignored.
 func (r *Recorder) Record(e Event) {
+	r.Announce(e)
+	r.Sent(e)
+}
+
+// Announce is Record for an event that messages follow. The caller calls Sent once it has sent them.
+func (r *Recorder) Announce(e Event) {
+	r.write(e)
+	r.pause(e, Before)
+}
+
+// Sent follows Announce.
+func (r *Recorder) Sent(e Event) { r.pause(e, After) }
+
+func (r *Recorder) write(e Event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e.Time, e.Role = time.Now().UTC(), r.role
