@@ -57,6 +57,8 @@ type scenario struct {
 	// needsCores says that a lack of CPU would be one more fault, and one that the scenario does not allow for:
 	// its workers live for seconds, no healthy rank may be late, or it computes for long. Such ones run before all others.
 	needsCores bool
+	// computes says that it would take over a third of hangTimeout on the usual cores.
+	computes bool
 	// ownData is set if it changes its input.
 	ownData bool
 	// repeatedKeys makes the variants the smaller table, so that most build keys have several rows.
@@ -127,6 +129,8 @@ func (sc scenario) cores() int {
 	switch {
 	case sc.needsCores:
 		return workers
+	case sc.computes || sc.heavyKey:
+		return 4
 	case sc.slow && !sc.calm:
 		return 1
 	}

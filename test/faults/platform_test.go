@@ -78,11 +78,11 @@ func afterASlowStart(sc scenario) scenario {
 		play = func(s *harness) { s.succeed(s.start()) }
 	}
 	sc.seed, sc.script = seed, func(s *harness) {
+		began := time.Now()
 		play(s)
-		events := s.events()
-		for _, e := range events {
-			if e.Kind == "started" && e.Rank == rank && e.Time.Sub(events[0].Time) < least {
-				s.Errorf("rank %d started after only %s", rank, e.Time.Sub(events[0].Time))
+		for _, e := range s.events() {
+			if e.Kind == "started" && e.Rank == rank && e.Time.Sub(began) < least {
+				s.Errorf("rank %d started after only %s", rank, e.Time.Sub(began))
 			}
 		}
 	}

@@ -43,7 +43,7 @@ func drawQuery(seed uint64) scenario {
 	if seed%5 > 0 && seed%5 < 3 {
 		j.ranks, memory = 3, "64MiB"
 	}
-	sc := scenario{s3: d.oneIn(2), tables: func(f *trial.Fixture, name string) (*trial.Data, error) {
+	sc := scenario{s3: d.oneIn(2), computes: true, tables: func(f *trial.Fixture, name string) (*trial.Data, error) {
 		data, err := f.FromSQL(name, queriedVariants, queriedSamples, "ROW_GROUP_SIZE 10000")
 		if err != nil {
 			return data, err

@@ -75,6 +75,7 @@ func drawSpill(seed uint64) scenario {
 	how, story := spillKinds[seed%uint64(len(spillKinds))], spillStories[seed%uint64(len(spillStories))]
 	j := drawnJob{draws: d, ranks: 2 + d.IntN(3), probeRounds: spillRounds - 2}
 	sc := scenario{tables: d.spillingTables(how, int(*timesMemory*float64(j.ranks*memory))).make, s3: d.oneIn(2) || story == "is throttled"}
+	sc.computes = true
 	sc.longer = time.Duration(*timesMemory) * hangTimeout
 	sc.flags = []string{
 		"--workers", strconv.Itoa(j.ranks), "--memory", strconv.Itoa(memory), "--rounds", d.pick("0", "2"), "--link-rate", d.pick("400mbit", "4gbit"),

@@ -39,6 +39,13 @@ var workerFaults = map[string]scenario{
 	"workers-die-before-they-tell": {s3: true, faults: []string{
 		unsent(on("finished", 2, killSelf)), unsent(on("sealed", 3, killSelf)), unsent(on("finished", 4, vanishSelf)),
 		unsent(on("sealed", lastRound, vanishSelf)), unsent(on("finished", lastRound, killSelf)),
+	}, script: func(s *harness) {
+		s.succeed(s.start())
+		for _, f := range s.events() {
+			if f.Kind == "fault" && s.count(func(e promises.Event) bool { return e.Kind == "accepted" && e.Holder == f.Holder && e.Round == f.Round }) > 0 {
+				s.Errorf("%v had told of the end of round %d before its fault", f.Holder, f.Round)
+			}
+		}
 	}},
 	"workers-killed-silently": {faults: []string{
 		on("started", 0, vanishSelf), on("finished", 2, vanishSelf), on("shuffled", 4, `"do": "kill-silently", "count": 2`), on("sealed", 6, vanishSelf),

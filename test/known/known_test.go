@@ -28,6 +28,9 @@ const (
 	cannotTell = 3 // Its faults did not come at the moment that it needs.
 )
 
+// tries is how often a script of byChance may hold before its bug is taken to be gone.
+const tries = 10
+
 // byChance are the slow scripts that show their bug in some runs only.
 var byChance = map[string]bool{
 	"lookup-with-little-cpu-and-short-lives-is-slow.py": true,
@@ -36,7 +39,7 @@ var byChance = map[string]bool{
 }
 
 // runScripts runs those that some patterns below testdata match, and has each result judged.
-func runScripts(t *testing.T, patterns []string, judge func(t *testing.T, script string, result command.Result)) {
+func runScripts(t *testing.T, patterns []string, judge func(t *testing.T, result command.Result)) {
 	root, _ := filepath.Abs("../..") // The build says what is wrong.
 	server, err := s3server.Program()
 	if err != nil {
@@ -49,13 +52,18 @@ func runScripts(t *testing.T, patterns []string, judge func(t *testing.T, script
 		for _, script := range scripts {
 			t.Run(filepath.Base(script), func(t *testing.T) {
 				t.Parallel()
-				cmd := command.New(t.Context(), command.Python(t), env, "-B", script)
-				cmd.Dir = root
-				result, err := command.Wait(cmd)
-				if err != nil {
-					t.Fatal(err)
+				for try := 1; ; try++ {
+					cmd := command.New(t.Context(), command.Python(t), env, "-B", script)
+					cmd.Dir = root
+					result, err := command.Wait(cmd)
+					if err != nil {
+						t.Fatal(err)
+					}
+					if result.Status != holds || !byChance[filepath.Base(script)] || try == tries {
+						judge(t, result)
+						return
+					}
 				}
-				judge(t, filepath.Base(script), result)
 			})
 		}
 	}
@@ -63,7 +71,7 @@ func runScripts(t *testing.T, patterns []string, judge func(t *testing.T, script
 
 func TestLimitsAreAsStated(t *testing.T) {
 	t.Parallel()
-	runScripts(t, []string{"limits/*.py"}, func(t *testing.T, _ string, result command.Result) {
+	runScripts(t, []string{"limits/*.py"}, func(t *testing.T, result command.Result) {
 		if result.Status != holds {
 			t.Error(result)
 		}
@@ -76,13 +84,12 @@ func TestKnownIssuesStillShow(t *testing.T) {
 	if *slow {
 		patterns = append(patterns, "slow/*.py")
 	}
-	runScripts(t, patterns, func(t *testing.T, script string, result command.Result) {
+	runScripts(t, patterns, func(t *testing.T, result command.Result) {
 		switch {
 		case result.Status == showsBug && strings.Contains(result.Stdout, "BUG: "):
 			t.Log("expected failure:", result.Stdout)
 		case result.Status == cannotTell:
 			t.Errorf("the script has not reached its bug, so mend it: %s", result)
-		case result.Status == holds && byChance[script]:
 		case result.Status == holds:
 			t.Errorf("this bug no longer shows, so take it off the known issues: %s", result)
 		default:

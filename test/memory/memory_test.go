@@ -13,9 +13,12 @@ import (
 var pattern = flag.String("scripts", "", "run the scripts in testdata whose names match this, such as *")
 
 func TestJobsThatAreHardOnWorkersFinish(t *testing.T) {
+	if *pattern == "" {
+		t.Skip("-scripts names none, as in CI: make memory runs them")
+	}
 	root, _ := filepath.Abs("../..") // The build says what is wrong.
 	scripts, _ := filepath.Glob(filepath.Join(root, "test/memory/testdata", *pattern+".py"))
-	if *pattern != "" && len(scripts) == 0 {
+	if len(scripts) == 0 {
 		t.Fatalf("no script matches %q", *pattern)
 	}
 	for _, script := range scripts {

@@ -63,6 +63,24 @@ func load(t *testing.T, text string) (Schedule, error) {
 	return Load(path)
 }
 
+func TestWithPausesAFaultFallsAtItsOwnMomentOnly(t *testing.T) {
+	const faults = `"faults": [{"on": {"event": "finished", "unsent": true}, "do": "kill", "ranks": [0]}, {"on": {"event": "finished"}, "do": "kill", "ranks": [1]}]}`
+	if _, err := load(t, `{`+faults); err == nil {
+		t.Error(`"unsent" was taken without "pause"`)
+	}
+	s, err := load(t, `{"pause": true, `+faults)
+	if err != nil || s.Pauses() != "after-finished before-finished" {
+		t.Fatal(s.Pauses(), err)
+	}
+	l := &fakeLab{workers: 2}
+	r := Run(t.Context(), s, l)
+	for injected, moment := range []event.Moment{"", event.Before, event.After} {
+		if r.Observe(&event.Event{Kind: event.Finished, Pause: moment}, 0); !reflect.DeepEqual(append([][]victim{}, l.hit...), [][]victim{{0}, {1}}[:injected]) {
+			t.Errorf("at the moment %q the victims are %v", moment, l.hit)
+		}
+	}
+}
+
 func run(t *testing.T, l *fakeLab, faults string) *Runner[victim] {
 	t.Helper()
 	s, err := load(t, `{"faults": [`+faults+`]}`)
