@@ -79,8 +79,7 @@ func TestAProgramThatNeedsEveryRankWaitsForOneOrFailsAndResumes(t *testing.T) {
 			if _, unpublished := os.Stat(filepath.Join(out, "_SUCCESS")); err != nil || (unpublished != nil) != (s.status != 0) || s.status == 0 && launches > workers+2 {
 				t.Errorf("after %d launches, _SUCCESS has the error %v: %v", launches, unpublished, err)
 			}
-			requireInjected(t, []string{on("began", 2, s.fault)}, events)
-			judgeProgram(t, out, record)
+			requireInjected(t, []string{on("began", 2, s.fault)}, judgeProgram(t, out, record))
 			command.Succeed(t, nil, append(args, "--events", record)...)
 			judgeProgram(t, out, record)
 			requireChores(t, out, 320)

@@ -60,10 +60,10 @@ func TestFromBehindNATAVanishedWorkerIsToldFromAFrozenOne(t *testing.T) {
 	t.Parallel()
 	faults := []string{
 		// A silence that ends makes the coordinator more patient with silence, so the two timeouts are then seconds apart.
-		on("began", 1, `"do": "freeze", "ranks": [0], "for": "1600ms"`),
-		on("began", 2, `"do": "kill-silently", "ranks": [1]`), on("began", 3, `"do": "freeze", "ranks": [2]`),
+		on("began", 2, `"do": "freeze", "ranks": [0], "for": "1600ms"`),
+		on("began", 3, `"do": "kill-silently", "ranks": [1]`), on("began", 4, `"do": "freeze", "ranks": [2]`),
 	}
-	_, events := runProgram(t, faults, "testdata/chores", "--args", "96,32,0", "--workers", "4", "--memory", "1GiB", "--submitter-nat")
+	_, events := runProgram(t, faults, "testdata/chores", "--args", "128,32,0", "--workers", "4", "--memory", "1GiB", "--submitter-nat")
 	reasons := map[int]string{}
 	for _, e := range evictions(events) {
 		reasons[e.Rank] = e.Reason
