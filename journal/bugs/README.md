@@ -5,6 +5,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-fault-came-after-the-job](a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
 - [a-fill-through-the-store-outlasts-its-step](a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.
 - [a-hedge-counts-against-a-filter](a-hedge-counts-against-a-filter.md): `TestAFilterForOneChromosomeReadsATenthOfTheTable` failed once on a busy machine, with 10.7% read where 6.6% is usual.
+- [a-label-in-group-by-spoils-equal-literals](a-label-in-group-by-spoils-equal-literals.md): `SELECT 1 AS v, lag(x, 1) OVER ... GROUP BY 1, 2` was refused, since 1 was "not the same for all rows".
 - [a-leftover-round-resets-the-count-of-rollbacks](a-leftover-round-resets-the-count-of-rollbacks.md): A store that lost every upload made a job go back more than three times, if one of its runs had a leftover round.
 - [a-locked-thread-took-the-emulators-with-it](a-locked-thread-took-the-emulators-with-it.md): A test's S3 server ended a thread as it stopped, and another test's processes died with that.
 - [a-named-index-is-lost-if-a-column-has-its-name](a-named-index-is-lost-if-a-column-has-its-name.md): The index of `groupby("depth").agg({"depth": "count"})` was missing from the output, with status 0.
@@ -18,6 +19,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-rank-that-waits-for-a-dead-maker-leaves](a-rank-that-waits-for-a-dead-maker-leaves.md): A healthy rank of a short shuffle sometimes leaves its work as late after another rank has died.
 - [a-reader-began-as-its-round-ended](a-reader-began-as-its-round-ended.md): A new round could miss a reader of the last one when it waited for them.
 - [a-request-count-went-by-the-load](a-request-count-went-by-the-load.md): `TestAJobKeepsToItsRequestsAndBytes` counted the second look that follows a hedged completion.
+- [a-request-is-handled-after-its-call-has-returned](a-request-is-handled-after-its-call-has-returned.md): After a pause of 2 s in a corner of the grid, old copies of requests were handled behind later calls and a Barrier, and a job succeeded with old values.
 - [a-second-of-throttling-ends-a-join-on-lambda](a-second-of-throttling-ends-a-join-on-lambda.md): A join with `--workers auto` failed at once if Lambda answered one question about the function with 429 or 500.
 - [a-small-input-was-downloaded-twice](a-small-input-was-downloaded-twice.md): A read of under 1 MiB never waited for the download that had begun during the plan.
 - [a-starved-worker-is-never-throttled](a-starved-worker-is-never-throttled.md): `TestAThrottledWorkerIsSlowAndCanStillBeFrozenFromOutside` waited for a pause that a starved worker never gets, and its own signal could be merged with the lab's.
@@ -29,11 +31,16 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [advice-that-makes-another-job](advice-that-makes-another-job.md): Following the advice of a failed job got the next command refused.
 - [advised-workers-do-not-do](advised-workers-do-not-do.md): A join ran out of memory with the number of workers that its refusal had asked for.
 - [advised_lifetime_fails_again](advised_lifetime_fails_again.md): A job that was resumed with the lifetime that it had asked for failed again, and asked for more.
+- [aggregate-within-any-is-of-a-single-row](aggregate-within-any-is-of-a-single-row.md): `SELECT 'x' = ANY(array_agg(tag)) FROM t` gave a row for each row of the table, and `(SELECT sum(t.n) FROM unnest([1]))` did too.
+- [alias-of-a-correlated-exists-in-where-panics](alias-of-a-correlated-exists-in-where-panics.md): `SELECT EXISTS (... u.id < t.id) AS x FROM t WHERE x` ended in the panic "lost column", and so did such an `IN`.
 - [all-null-file-changes-the-type](all-null-file-changes-the-type.md): A column that was all NULL in one file gave the table a type that could not hold the others' values.
 - [alleles-on-changed-input](alleles-on-changed-input.md): A Python program was resumed on other input files, and committed a mix of both.
 - [an-open-pass-outlasts-its-workers](an-open-pass-outlasts-its-workers.md): A sort on short lives failed, because a round was saved with a pass that its one full bucket could not take in a life.
+- [another-listener-keeps-workers-from-the-relays](another-listener-keeps-workers-from-the-relays.md): If anything accepted TCP at the private address of a submitter behind NAT, no worker dialled a relay, and the job failed with "no worker came".
 - [another-range-is-taken-for-the-first](another-range-is-taken-for-the-first.md): A read from an object's start accepted a reply with another range.
+- [answer-and-read-shift-dates-of-sparks-legacy-calendar](answer-and-read-shift-dates-of-sparks-legacy-calendar.md): A date that Spark wrote as 1000-03-01 in its legacy calendar was 1000-03-07 in an `Answer`, and in a program's rows.
 - [answer-with-a-column-named-filename-raises](answer-with-a-column-named-filename-raises.md): The job succeeded, and `sql()` then raised a bare error of pyarrow.
+- [any-of-a-list-cannot-be-repeated-in-group-by](any-of-a-list-cannot-be-repeated-in-group-by.md): `SELECT 'x' = ANY(tags) ... GROUP BY 'x' = ANY(tags)` was refused, as was any subquery that was repeated there.
 - [array-of-a-library-s-type-arrives-as-bytes](array-of-a-library-s-type-arrives-as-bytes.md): A NumPy array whose type another library defines arrived as bare bytes.
 - [arrays-of-different-lengths](arrays-of-different-lengths.md): A Python reduction stretched an array of one element over the others.
 - [arrow-changes-rare-layouts](arrow-changes-rare-layouts.md): Three rare Arrow layouts reached another rank, or the output, with other values.
@@ -41,8 +48,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [auto-chooses-workers-that-are-refused](auto-chooses-workers-that-are-refused.md): `--workers auto` chose a number that the job then refused as too few.
 - [auto-refuses-a-semi-join-that-fits](auto-refuses-a-semi-join-that-fits.md): `--workers auto` refused a semi join that ran when the number was given.
 - [backup-refuses-an-overwrite](backup-refuses-an-overwrite.md): An `--overwrite` was refused if the earlier output got a `cp -al`, a `chmod -R` or a `chown -R` while the command planned.
+- [bad-log-entry-is-never-written-anew](bad-log-entry-is-never-written-anew.md): An entry with one lost or damaged object stayed so, and a second fault then cost the job its saved rounds.
 - [barred-hidden-folder-still-refuses-a-program](barred-hidden-folder-still-refuses-a-program.md): A Python program was refused if its table had a folder such as `_private/` that it might not open.
 - [batch-changed-after-send](batch-changed-after-send.md): A step that reused a batch's memory got a wrong answer if the batch was for its own rank or went through the store.
+- [bed-drops-a-first-row-without-positions](bed-drops-a-first-row-without-positions.md): A first row with `NA` or nothing for its positions was taken for a header.
 - [bignum-is-text-after-greatest-or-a-union](bignum-is-text-after-greatest-or-a-union.md): The `max` of 9, 10 and 100 was 9 once a `BIGNUM` had met an integer or a constant.
 - [bit-flipped-in-a-staged-part](bit-flipped-in-a-staged-part.md): A bit that changed in a staged part on the server's disk was committed with status 0.
 - [blocked-producer-is-lost](blocked-producer-is-lost.md): A Python thread that waited to put into a queue, or for a signal, was dropped with status 0.
@@ -72,19 +81,23 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [command-without-its-store-misses-a-standbys-success](command-without-its-store-misses-a-standbys-success.md): The command exits with 1 if only its machine loses the store, while a standby finishes the job.
 - [commits-files-gain-a-column](commits-files-gain-a-column.md): A list of the files that Lockstep had committed to a partitioned table was read with an extra column `p0`, and for Delta without the partition column.
 - [completion-fails-for-good](completion-fails-for-good.md): An upload whose completion the store always answered with 500 failed every resume.
+- [completion-that-sends-white-space-is-given-up](completion-that-sends-white-space-is-given-up.md): A slow completion was cut off and its file made again, and the first then landed too: 75,000 rows for 50,000, with status 0.
 - [computed-hot-key-is-not-spread](computed-hot-key-is-not-spread.md): One worker got all rows of a heavy key if that key was an expression.
 - [computed-items-of-a-list-kill-small-workers](computed-items-of-a-list-kill-small-workers.md): A query with `id IN (j + 0, j + 3, ...)` of 60,000 items killed three workers of 128 MiB and failed, where other clauses of its size are refused.
+- [confirmed-seal-is-lost-with-its-worker-alone](confirmed-seal-is-lost-with-its-worker-alone.md): `Seal`'s channel had nil while the worker was cut off from the coordinator, and the plan never got that seal.
 - [constant-outgrows-the-kept-dtype](constant-outgrows-the-kept-dtype.md): `coalesce` could put a constant into a column whose noted type could not hold it, and pandas or pyarrow then could not read the output.
 - [constants-beside-a-duration-are-refused](constants-beside-a-duration-are-refused.md): A constant that came through a `CASE`, a union or a subquery was refused beside a duration, and so was `(ms / 1000)::BIGINT = s`.
 - [control-character-in-an-s3-key](control-character-in-an-s3-key.md): A job failed with "the object has changed" if an S3 key of its input had a control character.
 - [converted-duration-is-written-in-its-old-unit](converted-duration-is-written-in-its-old-unit.md): `ms // 1000` was written as a duration in milliseconds, so the next job converted it again, and `ms / s / 1000` was converted twice in one query.
 - [converted-durations-are-refused](converted-durations-are-refused.md): `100 * (ms / 1000) / s` was refused, though 08eb69c1 answered it as DuckDB does.
+- [copy-in-a-numbered-folder-doubles-rows](copy-in-a-numbered-folder-doubles-rows.md): A file with a unique name was read twice if it had been copied from `night1/` to `night2/`.
 - [copy-in-a-sibling-folder-doubles-rows](copy-in-a-sibling-folder-doubles-rows.md): A file with a unique name was read twice if it had been copied from `night/` to `backup/`, or two folders down.
 - [copy-of-a-file-doubles-rows](copy-of-a-file-doubles-rows.md): A copy such as `a (1).parquet` beside `a.parquet` was read as a part of the table, so each of its rows counted twice.
 - [copy-under-its-own-name-doubles-rows](copy-under-its-own-name-doubles-rows.md): A copy of a file was read as a part of the table if it lay in a folder under the same name, or had a prefix or an ending that no space set off.
 - [cores-that-are-no-number](cores-that-are-no-number.md): `--cores inf` hung the command.
 - [corrected-date-in-a-struct-is-rebased](corrected-date-in-a-struct-is-rebased.md): `s.born` gave 0001-01-03 for 0001-01-01, if only a timestamp beside it was in Spark's legacy calendar.
 - [cost-of-an-outage-is-not-counted](cost-of-an-outage-is-not-counted.md): What workers cost during an outage of the store was neither reported nor held to `--max-cost`.
+- [count-over-all-rows-drops-the-order-of-a-subquery](count-over-all-rows-drops-the-order-of-a-subquery.md): `SELECT *, count(*) OVER () FROM (... ORDER BY n DESC) LIMIT 3` gave any three rows, and so did a join or an `IN (SELECT ...)` in place of the window.
 - [crashes-still-ration-groups-into-failing](crashes-still-ration-groups-into-failing.md): One crash of a worker failed a query whose groups each held 8 MB, though it fitted its workers of 256 MiB.
 - [crawling-download-costs-a-healthy-worker](crawling-download-costs-a-healthy-worker.md): On links of 6 Mbit/s, a healthy worker's download could crawl for so long that the worker was replaced.
 - [credentials-that-cannot-be-renewed-for-a-moment](credentials-that-cannot-be-renewed-for-a-moment.md): A few seconds in which STS throttled failed a running job, or refused a new one with status 2.
@@ -109,12 +122,14 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [death-in-a-long-outage](death-in-a-long-outage.md): A worker's death failed the job if the store was down for over a minute.
 - [death-of-a-server-loses-answered-calls](death-of-a-server-loses-answered-calls.md): A Go program whose handler kept what it was sent ended with status 0 and too little, if a worker died in the round.
 - [deaths-end-a-working-job-after-a-minute](deaths-end-a-working-job-after-a-minute.md): A job failed after a minute if one rank's first five workers died in their cold start, though another rank's had shown that workers can come.
+- [deaths-make-a-working-job-hopeless](deaths-make-a-working-job-hopeless.md): A lookup that saved rows in every round was failed after a minute of deaths, with the false reason that its workers spend their lives on starting and loading.
 - [deaths-of-all-workers-cost-a-takeover](deaths-of-all-workers-cost-a-takeover.md): If all workers died at once and no connection was closed in order, a healthy coordinator resigned, and the round's checkpoints and milestones were made again.
 - [declared-files-panic-the-coordinator](declared-files-panic-the-coordinator.md): The coordinator panicked if every column of a declared input had conflicting types or could not be described, even for a program that opens the files itself.
 - [decoded_time_differs](decoded_time_differs.md): A time in a zone with seconds in its offset was decoded as another instant.
 - [decoy-fails-an-overwrite-that-may-delete-its-files](decoy-fails-an-overwrite-that-may-delete-its-files.md): Under a policy that lets only `part-*`, `_SUCCESS` and `_lockstep/*` be deleted, every `--overwrite` failed at its end.
 - [deep-note-comes-apart](deep-note-comes-apart.md): A note with a long linked list stopped sharing memory after a takeover.
 - [default-codec-makes-another-job](default-codec-makes-another-job.md): A join that names a default is another job than one that leaves it out.
+- [deferred-discard-drops-a-seal](deferred-discard-drops-a-seal.md): A step that had `defer f.Discard()` and did not read its seal's channel committed none of its rows, with status 0 and no fault.
 - [delete-hides-the-rollback-of-a-txn](delete-hides-the-rollback-of-a-txn.md): A txn whose rows were deleted from a Delta table, which was then restored to before the txn, was still reported as committed.
 - [deleted-rows-of-a-nan-partition-return](deleted-rows-of-a-nan-partition-return.md): Iceberg's position deletes were not applied in a partition whose value is NaN, if a delete file covered several data files.
 - [deliver-drops-messages](deliver-drops-messages.md): Python's deliver dropped messages whose ranks were Arrow scalars.
@@ -136,7 +151,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [deploy_keeps_the_handler](deploy_keeps_the_handler.md): deploy left a Python function with a handler that the zip does not have.
 - [detached-process-hangs-the-command](detached-process-hangs-the-command.md): The command waited for as long as a process lived that a step had detached.
 - [different-enums-unite-as-text](different-enums-unite-as-text.md): After a union or `coalesce` of two such enums, the greatest of low, mid, high and crit was mid.
+- [directories-that-spark-writes-are-refused](directories-that-spark-writes-are-refused.md): `part-*.json` got a false message, and an empty first part of CSV refused its table.
 - [directory-with-an-old-disk-leaves-a-gap-in-the-log](directory-with-an-old-disk-leaves-a-gap-in-the-log.md): If a file system came back some rounds old under a running job, the job made a gap in its log and could never be resumed.
+- [distinct-over-a-rows-own-list-loses-its-order](distinct-over-a-rows-own-list-loses-its-order.md): `(SELECT string_agg(DISTINCT x) FROM unnest(alleles) u(x))` was ascending, where the manual promises the list's order.
 - [doctor-blocks-the-location-that-it-tests](doctor-blocks-the-location-that-it-tests.md): `doctor --scratch URL` left a finished job there, for which every later job in that location was refused.
 - [dotdot-through-symlink](dotdot-through-symlink.md): `..` after a symbolic link named another directory than it does for every other program.
 - [doubled-slash-hides-what-a-location-holds](doubled-slash-hides-what-a-location-holds.md): A job wrote into somebody else's table if its output's URL had a doubled slash.
@@ -145,6 +162,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [dry-run-refuses-a-finished-job](dry-run-refuses-a-finished-job.md): A dry run refused a finished job for `--max-rows`, though a run reports it as done.
 - [dry-run-setting-passes-for-a-join](dry-run-setting-passes-for-a-join.md): Python's join returned a result although a setting had made it a dry run.
 - [duckdb-array-with-null-is-damaged](duckdb-array-with-null-is-damaged.md): A DuckDB table with a NULL in an array column of a fixed size was refused as damaged.
+- [duckdb-before-1-3-misreads-the-default-output](duckdb-before-1-3-misreads-the-default-output.md): DuckDB 0.10 to 1.1 silently read other integers from a chunk in which a plain page followed a delta-coded one, and 1.2 raised an error.
 - [duckdb-bignum-and-bit-become-inner-bytes](duckdb-bignum-and-bit-become-inner-bytes.md): A DuckDB relation's `BIGNUM` 10 came out as the bytes 80 00 01 0A, and a `BIT` likewise, where its own file has text.
 - [duckdb-enum-is-still-compared-as-text](duckdb-enum-is-still-compared-as-text.md): A query on a DuckDB relation orders an `ENUM` by its text, where DuckDB goes by the order of its values.
 - [duckdb-relation-loses-its-types](duckdb-relation-loses-its-types.md): A relation's UUID, JSON, GEOMETRY and TIMETZ columns got other types than its own file has, and the greatest UHUGEINT became -1.
@@ -152,6 +170,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [duckdb-variants-are-shredded-apart](duckdb-variants-are-shredded-apart.md): A DuckDB relation of over 122,880 rows was refused if its later variants had another shape than the first.
 - [duration-converted-by-hand-is-scaled-again](duration-converted-by-hand-is-scaled-again.md): `ms / 1000 = s` found no rows, because the quotient kept its unit and the other side was multiplied once more.
 - [durations-are-still-converted-twice](durations-are-still-converted-twice.md): `ns / s / 1000 / 1000 / 1000` gave 1e-9 where DuckDB gives 1, and `sum(ms) // count(*) // 1000` was written as milliseconds.
+- [earlier-overwrite-wins-on-two-clocks](earlier-overwrite-wins-on-two-clocks.md): An `--overwrite` that was held up replaced the committed output of a later one from a machine with a slow clock, and both had status 0.
 - [early-launches-race-with-a-takeover](early-launches-race-with-a-takeover.md): The race detector failed a test of the coordinator, because signing a ticket copied the whole `Config` just as `Takeover` was cleared.
 - [early-resignation-shortens-an-outage](early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
 - [edited-engine-passes-for-the-old-one](edited-engine-passes-for-the-old-one.md): Joins and queries were known by a version that somebody had to raise, so a build with a fix could pass an earlier build's wrong rows as its own.
@@ -163,6 +182,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [empty-200-is-taken-for-a-write](empty-200-is-taken-for-a-write.md): A gateway's empty 200 was taken for the store's word that an object was written or removed.
 - [empty-dictionary-stops-fastparquet](empty-dictionary-stops-fastparquet.md): With `--codec none`, fastparquet could not read an output with a long run of NULLs.
 - [empty-file-blanks-a-nested-column](empty-file-blanks-a-nested-column.md): A file with no rows, and another type inside a list, map or struct, turned the other files' values into NULLs.
+- [empty-list-has-a-constant-null-perhaps](empty-list-has-a-constant-null-perhaps.md): `list_contains([], NULL)` was NULL for a constant NULL and false for a column, so a filter that was pushed into a union lost rows.
 - [empty-page-lets-an-overwrite-replace-later-work](empty-page-lets-an-overwrite-replace-later-work.md): If each listing began with an empty page, as S3's API allows, an `--overwrite` that was held up replaced a later command's output.
 - [empty-pages-are-followed-for-ever](empty-pages-are-followed-for-ever.md): A listing never ends if the store sends empty pages with new tokens without end.
 - [empty-part-of-a-sort-has-no-room](empty-part-of-a-sort-has-no-room.md): The empty parts of a divided sort had rounds, and a shortage in one failed the job.
@@ -172,6 +192,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [empty-table-replanned](empty-table-replanned.md): A join against an empty table crashed every worker once its round was planned again.
 - [emptyings-use-up-an-inventory](emptyings-use-up-an-inventory.md): On MinIO and versitygw, repeated emptyings can leave an empty location refused.
 - [encode_loses_fields](encode_loses_fields.md): Encode dropped exported fields without a word.
+- [enum-of-an-older-polars-file-is-compared-as-text](enum-of-an-older-polars-file-is-compared-as-text.md): `e > 'low'` lacked `high`, in a file of Polars 1.16 or earlier.
+- [enum-of-an-output-has-another-order-in-polars-before-1-32](enum-of-an-output-has-another-order-in-polars-before-1-32.md): Polars before 1.32 silently sorted an enum that had passed through a job by the order in which its values first came, or raised.
 - [env-file-settings-are-dropped](env-file-settings-are-dropped.md): A filter in an `--env-file` was dropped without a word, and the unfiltered join committed, if its variable was exported but empty, or its file was named by another.
 - [env-file-strips-a-values-own-quotes](env-file-strips-a-values-own-quotes.md): A value in --env-file lost the quotes that it began or ended with.
 - [escaped-default-partition](escaped-default-partition.md): An escaped `__HIVE_DEFAULT_PARTITION__` was read as NULL, although the escape marks it as a string.
@@ -179,10 +201,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [events-of-two-processes-come-in-either-order](events-of-two-processes-come-in-either-order.md): `workers-wake-to-find-themselves-replaced` failed once on a busy machine, though its job was exact.
 - [exact-queries-on-meanings-are-now-refused](exact-queries-on-meanings-are-now-refused.md): Four ordinary queries on old dates, ordered categories and durations, which had been exact, were refused or failed.
 - [exchanged-object-that-minio-cannot-return](exchanged-object-that-minio-cannot-return.md): Damage on MinIO's disk to an object of an all-to-all through the store was waited out, and the object was not made again.
+- [exchanged-objects-keep-a-full-disk-full](exchanged-objects-keep-a-full-disk-full.md): A job that had sent its rows through a directory and filled the disk could not be resumed there, even with the disk to itself.
 - [executable-rebuilt-in-mid-job](executable-rebuilt-in-mid-job.md): In the lab, a replacement ran an executable that had been built again while the job ran.
 - [expired-credentials-are-not-renewed](expired-credentials-are-not-renewed.md): Credentials that expired on the way to the store failed a call, though they could be renewed.
 - [expired-old-claim-voids-the-new-job](expired-old-claim-voids-the-new-job.md): A rule that removes old files took the first job's claim, and the job that had overwritten it was then no longer found.
 - [expired-token-at-a-launch-fails-the-job](expired-token-at-a-launch-fails-the-job.md): A job failed if Lambda found the submitter's temporary credentials expired just as a worker had to be replaced.
+- [expiry-that-leaves-an-older-claim-voids-the-job](expiry-that-leaves-an-older-claim-voids-the-job.md): If a rule for old files had taken the claim before a job's and left a still older one, the job was not found, and an unfinished one began again.
 - [failed-spark-append-is-read](failed-spark-append-is-read.md): The files of a Spark append that had died between its tasks' commits were read, because the `_SUCCESS` of an earlier write lay beside them.
 - [false-count-of-nulls-loses-values](false-count-of-nulls-loses-values.md): A column's values became NULL if its statistics counted only NULLs and its type differed from the table's.
 - [far-int96-date-beside-a-wider-file-fails-read](far-int96-date-beside-a-wider-file-fails-read.md): One date in 9999 among 1.5 million INT96 values fails `r.read`, if another file has most of the table's bytes.
@@ -196,7 +220,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [file-that-came-and-went-is-counted](file-that-came-and-went-is-counted.md): A Python step that expands its declared glob itself counted a file that was there for only a part of the round, with status 0.
 - [file-that-the-store-cannot-return](file-that-the-store-cannot-return.md): A file that the store failed to return stopped the job until it was removed.
 - [file-that-was-never-the-tables-fails-its-overwrite](file-that-was-never-the-tables-fails-its-overwrite.md): An overwrite from `TABLE/_staging/tonight.parquet` failed, saying that this is no live file.
+- [file-with-carriage-returns-becomes-one-line](file-with-carriage-returns-becomes-one-line.md): A file whose lines end in CR had no rows if a quoted cell had a line feed, or its header was over 16 KiB.
 - [file_before_milestone](file_before_milestone.md): A file that a step wrote before a milestone was lost if its worker died.
+- [files-of-duckdb-1-3-are-called-damaged](files-of-duckdb-1-3-are-called-damaged.md): Any file of DuckDB 1.3.0 to 1.3.2 with a full row group and a column of few values was refused, with "a page has more values than its levels and the schema call for".
+- [files-of-one-table-are-split-differently](files-of-one-table-are-split-differently.md): Two files with one header could get different delimiters or quotes, and parts with no header and only text each lost a row.
 - [filled-categories-of-unknown-order-go-by-text](filled-categories-of-unknown-order-go-by-text.md): `max(coalesce(g, 'low'))` over a union of different ordered categories gave `mid`, though `max(g)` was refused.
 - [filled-or-united-ordered-category-is-refused](filled-or-united-ordered-category-is-refused.md): A query could not write `coalesce(band, 'adult')` or a union of pandas' ordered categories, though 08eb69c1 gave DuckDB's rows.
 - [filter-after-chained-withs-kills-workers](filter-after-chained-withs-kills-workers.md): A filter on a column that 20 WITH steps had recoded grew to hundreds of thousands of terms, and workers were killed for their memory.
@@ -209,8 +236,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [finished-job-needs-its-scheduler](finished-job-needs-its-scheduler.md): When no node could be had, the command of a finished Python job under `--launcher` failed without saying that its output was there.
 - [finished-overwrite-destroys-a-restored-output](finished-overwrite-destroys-a-restored-output.md): A job that had finished with `--overwrite` replaced a restored output, without that flag.
 - [first-log-entry-lost](first-log-entry-lost.md): A takeover took the loss of the log's first entry for an emptied location, and destroyed the job's staged files.
+- [first-of-each-ignores-a-sorted-subquery](first-of-each-ignores-a-sorted-subquery.md): `DISTINCT ON`, `any_value` and a correlated `LIMIT 1` over `(... ORDER BY quality DESC)` gave each gene's least id, and not its best row.
 - [flag-before-the-command-leaves-last-nights-report](flag-before-the-command-leaves-last-nights-report.md): `lockstep --overwrite join … --report run.json` and `lockstep jion …` exited with 2, and the report still said `succeeded`.
 - [flipped-inventory-goes-unnoticed](flipped-inventory-goes-unnoticed.md): Damage to an inventory that left it JSON went unnoticed.
+- [footer-across-a-part-ends-a-sealed-file](footer-across-a-part-ends-a-sealed-file.md): `CanSeal` said yes, the seal came out as the file's last, and the next write failed, so joins to S3 on small workers lost healthy ones.
 - [footer-of-a-file-without-etag-kills-workers](footer-of-a-file-without-etag-kills-workers.md): Each read of a file without an ETag fetched its whole footer again, outside the memory budget.
 - [forecast-with-notes-fails-max-cost](forecast-with-notes-fails-max-cost.md): A map or a struct in a forecast's notes failed `lockstep run`, since the command had begun to ask the program for its forecast.
 - [forgotten-report-name-spoils-the-program](forgotten-report-name-spoils-the-program.md): `lockstep run --report program.py` wrote its refusal over the program.
@@ -240,14 +269,19 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [glob-reads-a-failed-spark-append](glob-reads-a-failed-spark-append.md): A glob such as `part*.parquet` or `day*/*.parquet` read the files of a Spark job that had not finished.
 - [glob-skips-an-unfinished-night](glob-skips-an-unfinished-night.md): A glob whose wildcard stood for the `=` of a partition left out a night that had not finished.
 - [go-values-change-without-an-error](go-values-change-without-an-error.md): An infinite date was read as one in the year 5881580, a -0.0 with `omitempty` lost its sign, and a NaN lost its payload.
+- [goroutines-result-is-lost-in-a-round-with-a-replacement](goroutines-result-is-lost-in-a-round-with-a-replacement.md): If a round served calls and had lost a worker, a goroutine's late file or save was dropped while that round's save was written.
+- [grants-go-into-a-dead-tunnel-for-ever](grants-go-into-a-dead-tunnel-for-ever.md): If one end of a relayed pair was cut off from the relays, the other kept sending its grants into the dead tunnel, and the job stood still until `--round-timeout`.
 - [grid_short_row_hop_limit](grid_short_row_hop_limit.md): On a grid with a short last row, some frames were dropped every time although every route was up.
 - [groups-and-unions-drop-what-a-column-means](groups-and-unions-drop-what-a-column-means.md): A column that went through a group, a union or an expression lost its unit, zone, categories or pandas dtype.
 - [groups-and-unions-turn-int128-into-bytes](groups-and-unions-turn-int128-into-bytes.md): After a group, a union or `CASE`, Polars read its `Int128` as 16 raw bytes.
+- [gtf-attribute-with-two-values-loses-one](gtf-attribute-with-two-values-loses-one.md): `Dbxref "a" "b";` gave `a` and a key `"b"`, and `product "5" UTR x";` was cut short.
+- [gzip-file-cut-to-nothing-passes](gzip-file-cut-to-nothing-passes.md): A `.jsonl.gz` or `.bed.gz` of no bytes counted as a file with no rows.
 - [half-done-copy-to-s3-is-stuck](half-done-copy-to-s3-is-stuck.md): An unfinished job that was copied from a directory to S3 failed at publishing on every run.
 - [handlers-files-and-saves-are-lost](handlers-files-and-saves-are-lost.md): A Go handler that committed a file or saved state after its rank's step had returned was told that this worked, and the job succeeded without it.
 - [handover-lost-with-its-coordinator](handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
 - [hang-timeout-forbids-resume](hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
 - [hangup-leaves-a-launchers-jobs-queued](hangup-leaves-a-launchers-jobs-queued.md): After SIGHUP or SIGKILL of `lockstep`, the example `sbatch-worker.sh` cancelled none of its jobs.
+- [header-with-a-hash-is-dropped-and-a-row-lost](header-with-a-hash-is-dropped-and-a-row-lost.md): A header such as `# chrom,pos` or `#id` was taken for a comment, and the first row for the header.
 - [healthy_workers_replaced](healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
 - [heartbeats-in-pairs-cost-healthy-workers](heartbeats-in-pairs-cost-healthy-workers.md): Workers that were slow alike were replaced, because their heartbeats came in pairs or their lag was old.
 - [heavy-key-with-a-condition-fails](heavy-key-with-a-condition-fails.md): An inner join by shuffle with a condition and a heavy build key did all its work and then failed its own count, in every run.
@@ -266,6 +300,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [iceberg-manifest-raises-a-bare-error](iceberg-manifest-raises-a-bare-error.md): A join from Python raised a bare OSError if an Iceberg manifest or a bucket's region could not be read.
 - [iceberg-overwrite-after-a-dropped-partition-column](iceberg-overwrite-after-a-dropped-partition-column.md): If an Iceberg table had once been partitioned by a column that was since dropped, an overwrite ran its whole job and then always failed.
 - [iceberg-truncate-leaves-the-type](iceberg-truncate-leaves-the-type.md): Under Iceberg's `truncate`, the least `long` was committed to a partition in which pyiceberg's filters did not find it.
+- [ids-with-underscores-become-numbers](ids-with-underscores-become-numbers.md): `1_12345` and `11_2345` were both the double 112345, so a join matched different variants.
+- [ilike-lowers-its-escape-character](ilike-lowers-its-escape-character.md): `s ILIKE '5E%' ESCAPE 'E'` ignored the escape.
 - [imported-iceberg-files-still-blank-the-partition](imported-iceberg-files-still-blank-the-partition.md): Files that Iceberg had taken over from Hive lack their partition column, so an overwrite from a dataset of them lost it.
 - [impossible-name-fails-the-commit](impossible-name-fails-the-commit.md): An output file with a name that a directory cannot hold failed only when the job was published.
 - [inner-column-hides-an-outer-tables-alias](inner-column-hides-an-outer-tables-alias.md): A subquery that used `s.id` of an outer table `s` was refused if its own table had a string column `s`.
@@ -288,6 +324,9 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [json-column-is-escaped-like-a-blob](json-column-is-escaped-like-a-blob.md): Used as text, a JSON column had `\x22` for each quote, so `=` and `LIKE` found no row.
 - [json-in-a-union-with-a-column-of-text-is-text](json-in-a-union-with-a-column-of-text-is-text.md): After such a union, a cast to `BLOB` gives other values than in DuckDB, with status 0.
 - [json-in-a-union-with-a-literal-is-text](json-in-a-union-with-a-literal-is-text.md): A JSON column became `VARCHAR` in a `UNION ALL` with a literal that spells JSON, so later casts differed from DuckDB's.
+- [json-key-with-a-dot-changes-a-member](json-key-with-a-dot-changes-a-member.md): The key `"info.gene"` made the member `gene` of `info` keep its quotes.
+- [json-keyed-by-ids-fails-key-by-key](json-keyed-by-ids-fails-key-by-key.md): `{sample: {gene: n}}` became a struct of thousands of members, and the job failed at each pair that the sample lacked.
+- [json-text-with-dots-becomes-a-date](json-text-with-dots-becomes-a-date.md): The string `"2024.1.5"` became the date 2024-01-05.
 - [keys-fail-that-duckdb-skips](keys-fail-that-duckdb-skips.md): A key is computed although the join's other side has no rows.
 - [killed-doctor-blocks-its-location](killed-doctor-blocks-its-location.md): What a killed `doctor --scratch OUT` left behind refused every job in `OUT`, even with `--overwrite`.
 - [killed-host-leaves-a-router](killed-host-leaves-a-router.md): A lab host that was killed left its machine forwarding packets.
@@ -296,6 +335,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lab-waits-for-the-metadata-service](lab-waits-for-the-metadata-service.md): With `AWS_DEFAULTS_MODE=auto`, the lab waited for an instance's metadata service.
 - [lambda-lets-a-steps-tool-outlive-it](lambda-lets-a-steps-tool-outlive-it.md): Where `prctl(PR_SET_CHILD_SUBREAPER)` is refused, as it is reported to be on Lambda, a process that left a Python step's group ran on into later steps.
 - [lambda-memory-is-not-the-functions](lambda-memory-is-not-the-functions.md): A job on Lambda planned for 8 GiB whatever its function had, and its workers were killed.
+- [lambda-of-the-position-is-taken-for-one-of-the-element](lambda-of-the-position-is-taken-for-one-of-the-element.md): `lambda x: x > 2` and `lambda x, i: i > 2` counted as one expression in aggregates, unnests, windows, groups and sort keys, and so did a map's keys `m.A` and `m.a`.
 - [lambda-outage-fails-a-python-job](lambda-outage-fails-a-python-job.md): A Python job lost its first round and failed if Lambda would not describe the function for some seconds at that round's end.
 - [lambda-refuses-a-clock-six-minutes-off](lambda-refuses-a-clock-six-minutes-off.md): No job could start on Lambda from a machine whose clock was more than five minutes off.
 - [lambda-runs-old-code](lambda-runs-old-code.md): A function that was not deployed again ran its old code, and the result was logged as the edited program's.
@@ -306,6 +346,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [largest-numbers-overflow](largest-numbers-overflow.md): The largest values of `--rounds`, `--lifetime` and `--nat-timeout` crashed or refused a job.
 - [last-round-of-a-sort-is-never-made-smaller](last-round-of-a-sort-is-never-made-smaller.md): The round that writes a sort's rows was never made small enough for its workers' lives.
 - [lasting-loss-replaces-every-worker](lasting-loss-replaces-every-worker.md): When all links lost a fifth of their packets for good, the workers were replaced one after another.
+- [late-backslash-quote-cannot-be-read](late-backslash-quote-cannot-be-read.md): A file whose first `\"` came after 2,048 rows failed, and no option helped.
 - [late-delete-removes-the-next-success-on-minio](late-delete-removes-the-next-success-on-minio.md): On MinIO and LocalStack, a delayed removal of an old `_SUCCESS` can remove a later job's.
 - [late-first-claim-refuses-the-next-job](late-first-claim-refuses-the-next-job.md): A delayed copy of a location's first claim could get the next job refused.
 - [late-process-leaves-working-files](late-process-leaves-working-files.md): A process that wakes after its job has ended can leave a checkpoint or an upload behind.
@@ -317,6 +358,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [launcher-node-runs-another-library](launcher-node-runs-another-library.md): Under `--launcher`, a Python job committed rows of two versions of a library, and its command reported the old answer after the nodes were upgraded.
 - [launcher-that-keeps-a-log-cannot-resume](launcher-that-keeps-a-log-cannot-resume.md): Behind a launcher that passes on no output, an unchanged Python job was refused if the submitter lacked the nodes' libraries, and a changed one got the old answer.
 - [launcher-warning-is-a-kill-for-memory](launcher-warning-is-a-kill-for-memory.md): Under `--launcher`, a warning with the words "memory limit" made any later death of that worker count as a kill for memory, and the third failed the job.
+- [least-timestamp-hides-minus-infinity-from-a-filter](least-timestamp-hides-minus-infinity-from-a-filter.md): A row group with the least 64-bit timestamp and with -infinity was ruled out for `ts::DATE = '-infinity'`.
 - [leftover-keeps-the-old-memory](leftover-keeps-the-old-memory.md): A query that was resumed with less memory in a leftover round had its workers killed for their memory, in every rerun.
 - [legacy-calendar-still-misses-computed-dates](legacy-calendar-still-misses-computed-dates.md): An old date in Spark's legacy calendar did not equal the same date if the query had computed that, as in `d = recent - 719162` or `ts = txt::TIMESTAMP`.
 - [legacy-date-misses-a-date-cast-from-text](legacy-date-misses-a-date-cast-from-text.md): `d = txt::DATE` lost rows before 1582 if Spark had written `d` in its legacy calendar.
@@ -328,6 +370,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lifeline-stops-a-daemons-job](lifeline-stops-a-daemons-job.md): In a script that had closed its standard streams, every call failed as interrupted.
 - [lifetime-ends-in-a-long-outage](lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.
 - [like-counts-a-dotted-capital-twice](like-counts-a-dotted-capital-twice.md): Under `UTF8_LCASE`, `'İzmir' LIKE '_zmir'` was false, unlike in Spark.
+- [limit-gives-changed-values-of-a-damaged-gzip](limit-gives-changed-values-of-a-damaged-gzip.md): With one flipped bit, `LIMIT 200` committed values that the table never had.
 - [limit-makes-every-pair-of-a-join](limit-makes-every-pair-of-a-join.md): A query with `LIMIT 10` did not end, because its join still made every pair.
 - [limit-over-a-lookup-fails-its-count](limit-over-a-lookup-fails-its-count.md): A join of two large tables with `LIMIT` and no `ORDER BY` failed on every try, with "the keys that were looked up stand for N rows, but M have come".
 - [link-claimed-for-a-dead-worker](link-claimed-for-a-dead-worker.md): A live link from a reused address was closed with the dead worker that had had the address, and stayed in the routes.
@@ -336,11 +379,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [links-that-drop-large-packets](links-that-drop-large-packets.md): A worker whose path dropped large packets stalled the job until the end of its life.
 - [list-flag-is-cut-at-a-newline](list-flag-is-cut-at-a-newline.md): A list of keys with one on each line was cut after the first, and the join was on that alone.
 - [list-in-a-note-gains-an-element](list-in-a-note-gains-an-element.md): A plan's note that pointed into itself was copied wrongly, with or without a fault.
+- [list-of-ordered-categories-is-called-plain](list-of-ordered-categories-is-called-plain.md): `list(impact)` was refused with "impact is plain, which a list would lose".
 - [list-on-the-submitter-fails-a-program](list-on-the-submitter-fails-a-program.md): A program that read `@FILE` with `r.read` failed if the nodes had the listed files and not the list.
 - [listed-iceberg-files-still-undo-a-migration](listed-iceberg-files-still-undo-a-migration.md): After a column was renamed and its name used again, an overwrite from a fresh list of the live files moved its values into the new column.
 - [listed-iceberg-partition-with-a-space-is-refused](listed-iceberg-partition-with-a-space-is-refused.md): The list of live files that a refusal advises was itself refused, saying falsely that a path contradicts its file.
 - [listing-cut-before-its-body](listing-cut-before-its-body.md): A page of a listing that had no body was taken for the last, and files were left out of the join.
 - [listing-repeats-its-first-page](listing-repeats-its-first-page.md): A listing never ended if the store sent the same page again.
+- [lists-and-arg-max-of-a-window-are-of-different-rows](lists-and-arg-max-of-a-window-are-of-different-rows.md): `arg_max(a, t) OVER w, arg_max(b, t) OVER w` with a tie, and `list(a) OVER w, list(b) OVER w`, gave pairs that no row has.
 - [loaded_state_shares_memory](loaded_state_shares_memory.md): Changing what one Load returned changed what another would.
 - [localstack-empties-a-committed-file](localstack-empties-a-committed-file.md): On LocalStack a completion that stalled for over 10 s emptied its file after the job had ended with status 0.
 - [log-gone-claim-kept](log-gone-claim-kept.md): A job whose log had been deleted ran again under its old id, and swapped the files under its old `_SUCCESS`.
@@ -351,6 +396,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [long-listing-on-a-slow-link](long-listing-on-a-slow-link.md): A listing was given up as silent while its page was arriving.
 - [long-log-outlasts-the-workers](long-log-outlasts-the-workers.md): A takeover could need longer to read the log than the workers wait for a coordinator.
 - [long-round-of-one-rank-is-not-planned-again](long-round-of-one-rank-is-not-planned-again.md): With cold starts and no fault, a round that exchanged nothing and was too long for one rank ran until its timeout, where 08eb69c1 planned it again.
+- [long-sequence-in-a-gff3-fails-the-job](long-sequence-in-a-gff3-fails-the-job.md): A sequence on one line counted as a row that was too long.
 - [long-sort-keys-that-begin-alike](long-sort-keys-that-begin-alike.md): A sort cannot divide keys of many kilobytes that differ only at their end.
 - [long-welcome-is-taken-for-a-freeze](long-welcome-is-taken-for-a-freeze.md): A worker that needed more than 3 s to read its Welcome was replaced as frozen.
 - [long_round_times_out](long_round_times_out.md): A round that was too long for any worker timed out instead of being planned again.
@@ -379,12 +425,15 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [max-rows-counts-discarded-files](max-rows-counts-discarded-files.md): A Go program was stopped for the rows of files that its next plan would have discarded.
 - [max-rows-refuses-a-small-join](max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
 - [max-with-nan](max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
+- [member-that-differs-in-case-gives-the-others-value](member-that-differs-in-case-gives-the-others-value.md): With the INFO keys `AF` and `af`, `info.af`, `info.*` and `unnest(info)` gave the value of `AF` for both.
 - [mesh-is-never-noted-after-an-early-death](mesh-is-never-noted-after-an-early-death.md): If a worker died at the start, no worker recorded that the mesh was complete.
+- [messages-pass-a-files-escapes-to-the-terminal](messages-pass-a-files-escapes-to-the-terminal.md): A column's or a key's name with a control character reached the terminal as it was.
 - [metrics-setting-fails-a-jobs-services](metrics-setting-fails-a-jobs-services.md): A job that started its own rendezvous and relay failed if `LOCKSTEP_METRICS` was set.
 - [milestone-leaves-a-stale-cache](milestone-leaves-a-stale-cache.md): After one death, a Go program that keeps a total in `Cached` and passes milestones committed a total that was too small.
 - [milestone_forgets_abandoners](milestone_forgets_abandoners.md): A replacement that began at a milestone forgot which sends had been abandoned before it.
 - [misplaced-log-copy-hides-the-sound-entry](misplaced-log-copy-hides-the-sound-entry.md): If an object in `log-copy/` held another entry's bytes, the job could not resume, though `log/` was whole.
 - [missing-partition-column-is-refused](missing-partition-column-is-refused.md): A result that lacked a table's nullable partition column was refused, though missing columns are promised to be NULL.
+- [missing-space-before-a-subquery-gives-other-columns](missing-space-before-a-subquery-gives-other-columns.md): `SELECT n/(SELECT ...), rank() OVER ...` gave the columns of the FROM in place of its results, or panicked.
 - [module-edited-in-a-run-gets-the-old-answer](module-edited-in-a-run-gets-the-old-answer.md): An edit during round 1, of a module in a folder that the program computes, gave rounds of both versions with status 0, and hid all later edits too.
 - [moment-of-a-full-disk-fails-the-job](moment-of-a-full-disk-fails-the-job.md): A job failed at once if its output directory had no room for two seconds, where the documents give a full store a minute.
 - [moment-of-io-errors-refuses-a-job](moment-of-io-errors-refuses-a-job.md): A write to a directory failed with "file exists" if an I/O error hit both its sync and the removal of its temporary file.
@@ -393,11 +442,14 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [moved-names-still-pass-an-overwrite](moved-names-still-pass-an-overwrite.md): An overwrite from an Iceberg table's files moved or blanked a renamed column in a map, in another case, or in imported files.
 - [named-s3-file-needs-a-listing](named-s3-file-needs-a-listing.md): A named S3 file was refused if its bucket allowed reads but no listing.
 - [named-s3-file-still-needs-a-listing](named-s3-file-still-needs-a-listing.md): Without the right to list, a Python program's declared file was refused, and so was `verify` of a join of an earlier job's files.
+- [named-zone-follows-the-machines-database](named-zone-follows-the-machines-database.md): Noon in Almaty was 06:00 UTC for 07:00 on a machine with old zones, so the workers of one job could disagree.
 - [named-zone-follows-the-machines-files](named-zone-follows-the-machines-files.md): Times before 1970 in Oslo or Amsterdam, and any in `UTC+05:30`, were cast to other times than DuckDB's.
+- [names-drops-the-rest-of-the-header](names-drops-the-rest-of-the-header.md): With `names=sample` the other columns became `column1` and so on, so files were united by position.
 - [names-fold-beyond-ascii](names-fold-beyond-ascii.md): Columns such as `Δ` and `δ` were merged, or one of them was dropped.
 - [names_not_utf8](names_not_utf8.md): Partitions, inputs and versions that were not UTF-8 were silently given other names.
 - [nat-outside-fastparquets-bounds](nat-outside-fastparquets-bounds.md): A filter kept or lost a row with pandas' `NaT` according to its row group, if fastparquet wrote the column as required.
 - [nat-timeout-of-one-second](nat-timeout-of-one-second.md): Behind `--nat-timeout 1s`, healthy workers were replaced as cut off until the job failed.
+- [natural-join-after-a-comma-and-an-unnest-takes-more-keys](natural-join-after-a-comma-and-an-unnest-takes-more-keys.md): `FROM t, unnest(l) g(gene) NATURAL JOIN p` also joined by the columns of `t`, and gave 7 rows for 18.
 - [nested-arrowdtype-makes-pandas-raise](nested-arrowdtype-makes-pandas-raise.md): If pandas had saved an input's list, struct or map with `dtype_backend="pyarrow"`, it raised on the output.
 - [nested-below-a-partition](nested-below-a-partition.md): A job could write below another output's partition, or into one whose `_lockstep` was gone.
 - [nested-delta-variant-becomes-its-bytes](nested-delta-variant-becomes-its-bytes.md): A variant within a struct lost Spark's mark once the struct had gained or renamed a member.
@@ -418,6 +470,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [null-maps-of-an-extension-type-cannot-be-written](null-maps-of-an-extension-type-cannot-be-written.md): A Python program's write raised for a column of maps of UUIDs that were all NULL.
 - [null-member-changes-the-unit](null-member-changes-the-unit.md): A nested column that was all NULL in one file could make another file's timestamps unreadable.
 - [null-member-sets-others-at-odds](null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
+- [numbers-are-printed-as-their-bytes](numbers-are-printed-as-their-bytes.md): A half float, a decimal of over 38 digits and an interval were printed as blobs.
 - [old-executable-ignores-the-run-id](old-executable-ignores-the-run-id.md): `lockstep run` started a Go program that was built with 0.1.0, which took another night's finished job for its own.
 - [old-legacy-timestamp-fails-a-query](old-legacy-timestamp-fails-a-query.md): `extract(year FROM ts)` failed on a timestamp before 1900 in Spark's legacy calendar, though 08eb69c1 had the right year.
 - [old-snapshot-blocks-every-iceberg-overwrite](old-snapshot-blocks-every-iceberg-overwrite.md): An overwrite of an Iceberg table from a path failed if an old snapshot's manifests had been removed.
@@ -427,9 +480,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [omitzero-loses-an-empty-slice-or-map](omitzero-loses-an-empty-slice-or-map.md): An empty slice or map that was tagged `omitzero` arrived as nil if another field of its struct needed special care.
 - [one-bad-claim-costs-saved-rounds](one-bad-claim-costs-saved-rounds.md): A job whose claim had lost one bit was refused by its own command, and a finished one whose claim was gone was said not to be there.
 - [one-bad-log-entry-costs-saved-rounds](one-bad-log-entry-costs-saved-rounds.md): If the store lost or damaged one object of a job's log, a saved round was run again without a word, or the job could never resume.
+- [one-column-with-a-delimiter-loses-two-lines](one-column-with-a-delimiter-loses-two-lines.md): One column of `A|G`, or R's column with row names, lost its header as a title and its first row as the header.
 - [one-crash-rations-a-job-into-failing](one-crash-rations-a-job-into-failing.md): After any crash of a worker, a query with one large group failed for want of memory that its workers had, and so did every resume.
 - [one-dash-leaves-last-nights-report](one-dash-leaves-last-nights-report.md): After `-how` for `--how` the command exited with 2, and its report still said that it had succeeded.
 - [one-death-fails-a-program-that-words-its-errors](one-death-fails-a-program-that-words-its-errors.md): If a Go step returned a file's error with `%v`, one death in a round that is redone failed its job.
+- [one-death-makes-steps-that-stop-late-replace-each-other-for-ever](one-death-makes-steps-that-stop-late-replace-each-other-for-ever.md): After one death, a program whose step takes over 10 s to notice that it is cancelled lost a worker every 10 s until its `--round-timeout`.
+- [one-flush-evicts-workers-as-they-start](one-flush-evicts-workers-as-they-start.md): A new worker whose gateway forgot its first connection waited 10 s for an answer that could not come, and the coordinator replaced it after 2.5 s.
 - [one-host-without-its-mount-ends-a-join](one-host-without-its-mount-ends-a-join.md): A job on lab hosts failed if one of them lacked the shared output folder or had it read-only, and could leave half of its files visible.
 - [one-io-error-before-publishing-fails-the-job](one-io-error-before-publishing-fails-the-job.md): One `EIO` in a directory's check before publishing failed the job, and the same command then finished it.
 - [one-stale-stat-refuses-an-overwrite](one-stale-stat-refuses-an-overwrite.md): If a command's first look at its output directory got `ESTALE` or `EIO`, `--overwrite` was refused, saying that another job had been run there.
@@ -446,8 +502,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [other-exchange-is-taken-for-a-long-round](other-exchange-is-taken-for-a-long-round.md): A Go job that 08eb69c1 resumed with `--exchange store` failed, because its `Replan` was called for a reason that it could not tell.
 - [other-outages-are-still-a-round-that-is-too-long](other-outages-are-still-a-round-that-is-too-long.md): A job fails after four lifetimes, long before its timeout, if its workers cannot reach the store or one rank's keep dying.
 - [out-not-utf8](out-not-utf8.md): A job whose output location was not UTF-8 wrote to another directory, and succeeded.
+- [outage-in-a-recut-round-dooms-the-job](outage-in-a-recut-round-dooms-the-job.md): A job with a row group that is too long for a worker's life failed after an outage of 8 s in its first round, and could not be resumed.
 - [outage-is-taken-for-a-round-that-is-too-long](outage-is-taken-for-a-round-that-is-too-long.md): If the rendezvous or all routes were out for four of the workers' lives, the job failed and asked for a longer lifetime, long before its round timeout.
+- [outage-of-two-lives-discards-a-broadcast-joins-saved-rounds](outage-of-two-lives-discards-a-broadcast-joins-saved-rounds.md): A query whose inputs were silent for two lives of its workers discarded its saved output, and began again with a costlier plan.
 - [outage-says-that-a-delta-table-is-none](outage-says-that-a-delta-table-is-none.md): A short outage of S3 made a call with a Delta table's URL raise `Refused`, so that a scheduler did not try again.
+- [outage-while-loading-discards-saved-output](outage-while-loading-discards-saved-output.md): One outage of the store, while new workers loaded their buckets, made a join discard its saved files, spill both tables and lose its order.
+- [outage-while-printing-loses-the-query](outage-while-printing-loses-the-query.md): A query without `--out` failed if its `--scratch` on S3 was out for over a minute after the commit, and such a job cannot be resumed.
 - [outdated-gets-a-wrapped-plan](outdated-gets-a-wrapped-plan.md): Under `input.Declare`, a Go program's `Outdated` got other bytes in `Common` and `Shares` than its `Plan` had returned, so it refused its own job.
 - [outer-join-of-pandas-intervals](outer-join-of-pandas-intervals.md): After an outer join, pandas read invented intervals in the rows that had no partner.
 - [output-dated-ahead-cannot-be-overwritten](output-dated-ahead-cannot-be-overwritten.md): `--overwrite` took an output with a date in the future for the work of a later command, and was refused until that date.
@@ -498,6 +558,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [pause-of-all-workers-replaces-them](pause-of-all-workers-replaces-them.md): Workers that were all paused for 7 s were all replaced, so a step that was longer than the time between such pauses never finished.
 - [paused-overwrite-empties-a-restored-output](paused-overwrite-empties-a-restored-output.md): A paused command with `--overwrite` could remove the files of a restored output.
 - [paused-overwrite-replaces-a-later-output](paused-overwrite-replaces-a-later-output.md): A command with `--overwrite` that was held up before its claim replaced the output of a later command with its own older rows.
+- [paused-submitter-is-a-kill-for-memory-on-lambda](paused-submitter-is-a-kill-for-memory-on-lambda.md): Three pauses of the submitting machine, of over 30 s each, failed a job on Lambda with the advice to give it more memory.
 - [per-mille-of-converted-durations-is-refused](per-mille-of-converted-durations-is-refused.md): `1000 * (ms / 1000) / s` is refused, though 08eb69c1 answers it.
 - [piped-list-is-read-twice-for-a-txn](piped-list-is-read-twice-for-a-txn.md): A corrected call with the `txn` of a failed one hung if its input was a list in a named pipe.
 - [plain-lab-gives-tickets-to-other-users](plain-lab-gives-tickets-to-other-users.md): Without namespaces, any user of the machine could take a worker's ticket and be sent a rank's data.
@@ -513,6 +574,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [posted-answer-waits-for-the-launchers-end](posted-answer-waits-for-the-launchers-end.md): With `sbatch-worker.sh` and a `--round-timeout` of a minute, a Python job's command could not be repeated.
 - [print-swallows-events](print-swallows-events.md): What a Go program printed without a newline swallowed the next event.
 - [printed-answer-waits-for-the-launchers-helper](printed-answer-waits-for-the-launchers-helper.md): A Python job could be neither resumed nor reported if its launcher left a process in the background.
+- [printed-tsv-is-read-back-as-other-values](printed-tsv-is-read-back-as-other-values.md): The default printed format, given as a table, had the text `\N` for NULL, text for its integers, and doubled backslashes.
+- [printing-a-time-with-a-zone-panics](printing-a-time-with-a-zone-panics.md): `SELECT *` of a Parquet time that is adjusted to UTC panicked after the job.
 - [printing-step-fails-after-head](printing-step-fails-after-head.md): A Python step that printed failed its job with `BrokenPipeError` once the command's output had no reader.
 - [probe-poisons-location](probe-poisons-location.md): A location that was once refused for a store without create-once stayed refused when the store had it.
 - [process-outlives-its-step](process-outlives-its-step.md): A process that a Python step had started in a group of its own outlived the job.
@@ -532,15 +595,18 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [python-takes-arguments-apart](python-takes-arguments-apart.md): From Python, a program's arguments were changed if they were bytes or a mapping.
 - [python-verify-passes-without-a-status](python-verify-passes-without-a-status.md): From Python, `verify` passed a wrong output in a process that ignores SIGCHLD.
 - [python-version-is-not-checked](python-version-is-not-checked.md): `lockstep deploy` packed a function for any `--python-version`.
+- [quantile-of-decimals-is-a-cent-off](quantile-of-decimals-is-a-cent-off.md): `quantile_cont(price, 0.95)` was 26.45 for an exact 26.46, and quantiles of far or infinite times differed too.
 - [queue-is-not-found](queue-is-not-found.md): A lost Python thread's tasks were dropped, with status 0, if its queue was in a `defaultdict`.
 - [queued-data-starves-the-control-connection](queued-data-starves-the-control-connection.md): On links of 350 kbit/s or less, healthy workers were replaced as "stopped answering", and some still are as "cut off".
 - [quota-asked-of-one-host](quota-asked-of-one-host.md): A replacement waited for a place on its own lab host while another host had one.
+- [range-with-a-float-offset-has-other-peers](range-with-a-float-offset-has-other-peers.md): `ORDER BY x RANGE 1e0 PRECEDING` gave other frames than DuckDB on integers beyond 2^53.
 - [ranks-own-value-hides-mixed-ops](ranks-own-value-hides-mixed-ops.md): Ranks that used two ops in different orders got wrong values with status 0, if the op also named `r.rank` or a dict that held a value of the rank's own.
 - [ranks-that-had-workers-are-said-to-have-had-none](ranks-that-had-workers-are-said-to-have-had-none.md): A job that gave up on its first workers counted ranks that had had one among those that had not.
 - [ratio-of-durations-passes-into-a-table](ratio-of-durations-passes-into-a-table.md): `ms / s` was refused for a directory, and committed to a Delta or Iceberg table as 1,000 times the true ratio.
 - [read-misses-a-partition-that-was-away](read-misses-a-partition-that-was-away.md): If a partition was moved out of a table just after a Python job had listed it, and back during round 1, the job succeeded without its rows.
 - [read-wraps-far-int96-dates](read-wraps-far-int96-dates.md): `r.read` wrapped every INT96 timestamp outside the years 1677 to 2262, and the job ended with status 0.
 - [record-that-minio-cannot-return](record-that-minio-cannot-return.md): A `_SUCCESS`, claim or log entry that MinIO finds damaged is taken for an outage.
+- [recursive-unnest-beside-another-pairs-other-rows](recursive-unnest-beside-another-pairs-other-rows.md): `unnest(lists, recursive := true), unnest(labels)` gave each element the wrong label, and another number of rows.
 - [redeploy-in-mid-job](redeploy-in-mid-job.md): After a deployment in mid-job, a replacement ran the new code beside the old workers.
 - [redo-forgotten-in-a-takeover](redo-forgotten-in-a-takeover.md): A new coordinator dropped a worker's call for a redo, and the job stood still.
 - [redo-removes-the-files-of-healthy-workers](redo-removes-the-files-of-healthy-workers.md): In a directory, one death in a round that is redone had all other workers replaced, and three deaths failed the job.
@@ -563,8 +629,10 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [remade-groups-do-not-add-up](remade-groups-do-not-add-up.md): A `GROUP BY` whose morsels were made again in a leftover round, or with more memory, failed for good with "N rows were sent, but M were received".
 - [remade-ties-are-sorted-twice](remade-ties-are-sorted-twice.md): An `ORDER BY` with many ties and a large `LIMIT`, resumed with more memory in a leftover round, committed some rows twice and lost as many, with status 0.
 - [renamed-columns-skip-a-datasets-partition-check](renamed-columns-skip-a-datasets-partition-check.md): A query that reached a dataset's partition column by another name got the value that the file stored, where pyarrow gives the path's.
+- [rendezvous-outage-of-a-minute-fails-the-job](rendezvous-outage-of-a-minute-fails-the-job.md): A job failed with "workers failed 3 times" if its rendezvous was out for over a minute while workers were replaced, whatever its `--round-timeout` was.
 - [rendezvous_max_workers](rendezvous_max_workers.md): A rendezvous with `--max-workers 4` served only three workers.
 - [repeated-gen-fails-the-one-that-runs](repeated-gen-fails-the-one-that-runs.md): A second, equal `gen` discarded the uploads of the first.
+- [repeated-info-key-cannot-be-read](repeated-info-key-cannot-be-read.md): ANNOVAR's key for each allele failed `SELECT *`, with no way round.
 - [repeated-txn-gives-a-part-of-its-rows](repeated-txn-gives-a-part-of-its-rows.md): After a compaction, the result of a repeated txn silently gave only those of its files that were left.
 - [repetition-written-as-a-boolean](repetition-written-as-a-boolean.md): A file that fastparquet wrote with `has_nulls="infer"` was joined with other values than it holds.
 - [replaced-null-partition-keeps-rows](replaced-null-partition-keeps-rows.md): `replace-partitions` left a Delta file in place if the log spelled its NULL partition as an empty string, so its rows were doubled.
@@ -610,9 +678,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rollback-missing-from-the-events](rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
 - [rounds-that-are-mostly-loading](rounds-that-are-mostly-loading.md): Rounds that were nearly all loading grew by only 18% each, and each cost another load.
+- [rounds-that-write-groups-amid-deaths-count-as-no-progress](rounds-that-write-groups-amid-deaths-count-as-no-progress.md): A query that saved output rows in every round, and lost a worker in each, failed at its `--round-timeout` as one that gets no work done.
 - [rounds_shrink_for_ever](rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
 - [row-group-numbers-wrap](row-group-numbers-wrap.md): An output file could have more row groups than its footer can number.
 - [row-of-24-mib-has-no-room-in-1-gib](row-of-24-mib-has-no-room-in-1-gib.md): With `--memory 1GiB`, a shuffle failed on rows of 20 MiB, below the stated 24.
+- [row-or-list-of-collated-strings-is-compared-by-its-bytes](row-or-list-of-collated-strings-is-compared-by-its-bytes.md): Under `UTF8_LCASE`, `(a.g, a.k) = (b.g, b.k)`, `count(DISTINCT (g, k))` and `g IN ['X']` compared bytes, and lost rows.
 - [row-over-a-message](row-over-a-message.md): A row that no message or page could hold was tried again by one worker after another.
 - [rows-only-calls-another-decimal-storage-wrong](rows-only-calls-another-decimal-storage-wrong.md): `verify --rows-only` called a right output wrong for the way it stored a decimal.
 - [run-skips-the-programs-check](run-skips-the-programs-check.md): `lockstep run` never called a Go program's `Check`, so a job that should have been refused ran, and with `--overwrite` replaced an output.
@@ -627,6 +697,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [saves-before-a-milestone](saves-before-a-milestone.md): State that a step saved before a milestone was lost if its worker died.
 - [schema-fuzz-test](schema-fuzz-test.md): The fuzz test of Arrow schemas failed by its own mistake.
 - [scratch-variable-of-a-node-refuses-a-resume](scratch-variable-of-a-node-refuses-a-resume.md): A Python job could not be resumed if a step had looked up `SCRATCHDIR` or `NODE_NAME`, and all its workers had had one value.
+- [sealed-file-needs-its-room-twice](sealed-file-needs-its-room-twice.md): In a directory with room for 1.2 outputs, one worker's death made publishing fail for good, after `--overwrite` had removed the earlier output.
+- [seaweedfs-behind-a-proxy-loses-a-committed-file](seaweedfs-behind-a-proxy-loses-a-committed-file.md): Behind a proxy that replaces the `Server` header, a job passed its recheck, and its file was unreadable after the store's next vacuum.
 - [seaweedfs-lost-files-at-a-vacuum](seaweedfs-lost-files-at-a-vacuum.md): Committed files on SeaweedFS became unreadable when it vacuumed, since a hedged completion had deleted their chunks.
 - [second-caller-of-a-txn-is-refused](second-caller-of-a-txn-is-refused.md): Of two callers that began one txn at once from different inputs, one was refused, though the same call then succeeded.
 - [second-ctrl-c-lets-the-standby-finish](second-ctrl-c-lets-the-standby-finish.md): A second Ctrl-C let a standby finish the job that the first had stopped.
@@ -635,6 +707,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [second-gen-succeeds-with-anothers-rows](second-gen-succeeds-with-anothers-rows.md): A `gen` that began before another had published a file was let in, and one of them exited with 0 over the other's rows.
 - [second-refusal-hides-a-job-that-went-on](second-refusal-hides-a-job-that-went-on.md): A job that took its location back for the second time could have its files removed under `_SUCCESS`.
 - [semi-join-holds-the-larger-table](semi-join-holds-the-larger-table.md): A semi join of a small table with a large one failed for want of memory.
+- [series-of-a-row-is-not-named-by-its-alias](series-of-a-row-is-not-named-by-its-alias.md): `FROM t, generate_series(1, t.n) AS c` had no column `c`.
 - [server-killed-in-four-completions](server-killed-in-four-completions.md): If versitygw is killed during four completions of one upload, the job needs another location.
 - [server-killed-in-two-completions](server-killed-in-two-completions.md): If versitygw was killed during two completions of one upload, every resume failed.
 - [services_share_a_port](services_share_a_port.md): Two of a job's services were now and then given the same port.
@@ -656,6 +729,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [silent-launcher-with-a-status-cannot-resume](silent-launcher-with-a-status-cannot-resume.md): A Python job could be neither resumed nor reported if its launcher kept a log and ended with status 1.
 - [silent-platform-is-blamed-on-the-workers](silent-platform-is-blamed-on-the-workers.md): A job whose platform could not be reached said to check the workers' route to the coordinator.
 - [silent-store-outlasts-the-round-timeout](silent-store-outlasts-the-round-timeout.md): A job waited for a silent store for more than twice its `--round-timeout`.
+- [single-quotes-stay-in-the-values](single-quotes-stay-in-the-values.md): `'S1'` kept its quotes unless some value had a comma, so a join on it found nothing.
 - [six-launches-at-the-quota-end-after-a-minute](six-launches-at-the-quota-end-after-a-minute.md): A job near its quota failed if a replacement could not reach the coordinator for a minute.
 - [slow-clock-hides-the-rollback-of-a-txn-in-iceberg-format-1](slow-clock-hides-the-rollback-of-a-txn-in-iceberg-format-1.md): A `txn` that was rolled back was called committed, if its machine's clock was behind the one before.
 - [slow-completion-in-an-emptied-location](slow-completion-in-an-emptied-location.md): A completion that was still running outlived the emptying of its location, and landed in the next job's output.
@@ -727,10 +801,13 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [stored-timestamp-wins-over-its-path](stored-timestamp-wins-over-its-path.md): A file under `ts=2024-06-01` that stored `ts` as 2020 gave 2020, where DuckDB gives the path's value and a date would have been refused.
 - [storm-outlasts-the-round-timeout](storm-outlasts-the-round-timeout.md): Six replacements that died before their hello failed a job, though a rank may lose ten workers.
 - [stray-file-fails-an-overwrite-too-late](stray-file-fails-an-overwrite-too-late.md): `--overwrite` removed the earlier output, and then failed for a file that it could have seen before.
+- [stray-quote-makes-a-file-one-column](stray-quote-makes-a-file-one-column.md): A file with tabs or semicolons that had one cell such as `"big" deletion`, or was cut within quotes, was read as one column, so its rows were NULL beside other files.
 - [string-of-a-delta-table-is-compared-as-an-enum](string-of-a-delta-table-is-compared-as-an-enum.md): A string column of a Delta or Iceberg table was compared in the order of the categories that its first writer had left in the files.
 - [stuck-command-ignores-ctrl-c](stuck-command-ignores-ctrl-c.md): Ctrl-C did not end a command whose lab or terminal was stuck.
 - [submitter-answers-for-a-launchers-nodes](submitter-answers-for-a-launchers-nodes.md): A finished Python job was reported with status 0 though its nodes' variable had changed, if the command was interrupted.
 - [submitter-deadlocks-in-a-takeover](submitter-deadlocks-in-a-takeover.md): The command hung for good, deaf to Ctrl-C, if many events came while it started a coordinator.
+- [subquery-by-a-collated-key-after-a-rollup-panics](subquery-by-a-collated-key-after-a-rollup-panics.md): A correlated subquery by a collated group ended in "lost column 0" after `ROLLUP`, and one by `k + 1` was refused after `GROUP BY k + 1`.
+- [subquery-in-the-on-of-two-unnests-panics](subquery-in-the-on-of-two-unnests-panics.md): A subquery over a row's lists ended in "index out of range [-1]" if its `ON` had an `IN` of a table.
 - [success-alone-in-an-emptied-location](success-alone-in-an-emptied-location.md): `_SUCCESS` can appear alone in an S3 location that has just been emptied.
 - [success-is-not-synced-after-a-takeover](success-is-not-synced-after-a-takeover.md): A job was reported committed although nobody had synced its `_SUCCESS`.
 - [successor-uses-up-an-inventory](successor-uses-up-an-inventory.md): On versitygw and MinIO, one emptying just after a takeover could leave a location refused for good.
@@ -738,6 +815,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [sums-in-a-maps-order-are-mixed-up](sums-in-a-maps-order-are-mixed-up.md): A Go step that calls `AllReduce` for each entry of a map adds different counters together, since each rank has its own order, and this cannot be told from a right program.
 - [sums-in-another-order-are-mixed-up](sums-in-another-order-are-mixed-up.md): If ranks make two collectives of the same kind, root and op in different orders, their values are mixed and the job succeeds, which cannot be told from a right program.
 - [table-of-several-categoricals-is-refused](table-of-several-categoricals-is-refused.md): A pyarrow table was refused if its batches had more categories together than their index of 8 bits can number.
+- [table-on-standard-input-is-another-file](table-on-standard-input-is-another-file.md): `/dev/stdin#format=csv` read the coordinator's own input, and gave no rows.
 - [table-takes-durations-as-bare-numbers](table-takes-durations-as-bare-numbers.md): Two waits of 7 seconds were committed to one Delta column as 7 and 7,000,000.
 - [table-with-no-columns-spoils-the-output](table-with-no-columns-spoils-the-output.md): One rank's empty data frame made a Python program's whole output unreadable for DuckDB.
 - [table-with-only-nulls-in-a-list-is-refused](table-with-only-nulls-in-a-list-is-refused.md): A pyarrow table was refused if a list's elements, or a member of them, had Arrow's null type.
@@ -752,10 +830,12 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [temporary-file-excuses-a-stray-file](temporary-file-excuses-a-stray-file.md): Where SQLite's files came and went in a declared directory, a stray Parquet file that did so too was counted, with status 0.
 - [test-loses-its-port](test-loses-its-port.md): A test failed now and then because another process took the port that it had chosen.
 - [tests-that-were-loosened](tests-that-were-loosened.md): Several tests had been given easier work or an excuse after they failed, and one promise had gained an exception that no test of a whole job covered.
+- [text-cut-in-its-last-value-is-read](text-cut-in-its-last-value-is-read.md): A cut VCF, BED or GFF3 file gave a depth of 56 for 5678, and lost its other rows.
 - [text-with-a-named-zone-cannot-be-cast](text-with-a-named-zone-cannot-be-cast.md): A query failed on `'2024-01-02 10:00:00 CET'`, which DuckDB casts.
 - [thread-of-an-earlier-step-is-dropped](thread-of-an-earlier-step-is-dropped.md): The work of a Python thread that an earlier step had left to run was lost with its worker, with status 0.
 - [thread-that-ends-with-python-fails-the-job](thread-that-ends-with-python-fails-the-job.md): A Python job that had been exact failed at its end for a thread that had nothing left to do.
 - [throttle-silences-a-worker](throttle-silences-a-worker.md): On a busy machine the lab could pause a throttled worker again before it had run at all, so that it was replaced as frozen.
+- [throttled-completion-with-status-200-costs-saved-rounds](throttled-completion-with-status-200-costs-saved-rounds.md): `SlowDown` in the body of a 200 made a job abort sound uploads, call them damaged, and run a saved round again.
 - [throttled-question-makes-an-arm-job-another](throttled-question-makes-an-arm-job-another.md): If Lambda throttled three questions, a Go program was built for the wrong processor, and its own job was refused.
 - [throttling-with-status-400-is-final](throttling-with-status-400-is-final.md): One `400 ThrottlingException` from the store, which is KMS's answer at its quota, failed or refused a job.
 - [ticking-thread-hangs-the-last-step](ticking-thread-hangs-the-last-step.md): A Python thread that ticked for ever hung the last step of a job that had been exact.
@@ -765,6 +845,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [trickles-add-up-in-a-large-job](trickles-add-up-in-a-large-job.md): In a large job, workers that lost half of their packets were kept for minutes.
 - [truncated-duration-passes-for-converted](truncated-duration-passes-for-converted.md): `ms // 1000 * 1000 = s` compared milliseconds with seconds, and was not refused.
 - [truncated-mean-of-durations-passes-for-converted](truncated-mean-of-durations-passes-for-converted.md): `(a + b) // 2 // 1000 * 1000 < s` compared milliseconds with seconds, and lost rows.
+- [try-cast-of-rare-spellings-differs](try-cast-of-rare-spellings-differs.md): `'08:15:'` and `'2021\03\04'` were NULL as a time and a date, and `'2021-03-04 '` and `'0x2A '` had values, each unlike DuckDB.
 - [two-failures-a-minute-apart](two-failures-a-minute-apart.md): Two failures a minute apart failed a long transfer that was making progress.
 - [two-gens-at-once-mix-their-tables](two-gens-at-once-mix-their-tables.md): One of two `gen`s that began together exited with 0, and its table also had the other's files.
 - [two-iceberg-tables-share-a-txns-files](two-iceberg-tables-share-a-txns-files.md): Two Iceberg tables in one directory got the same files for the same txn, so dropping one destroyed the other's rows.
@@ -772,6 +853,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [two-ranks-without-a-way-wait-for-each-other](two-ranks-without-a-way-wait-for-each-other.md): On a small grid with absent ranks, two live ranks had no way to each other, and each waited for the other for ever.
 - [two-slow-workers-of-four-are-kept](two-slow-workers-of-four-are-kept.md): Two workers of four on very slow links were never replaced, and the round timed out.
 - [txn-is-called-committed-after-a-rollback](txn-is-called-committed-after-a-rollback.md): After a table was rolled back to before a txn, the repeated call returned as a success though the table had none of its rows.
+- [txt-beside-txt-gz-is-left-out](txt-beside-txt-gz-is-left-out.md): `night*.txt*` skipped `night2.txt` beside `night1.txt.gz`, `a.csv.gz` beside `a.csv.bgz` doubled its rows, and `format=csv` read a README as rows.
 - [unchanged-job-is-not-resumed](unchanged-job-is-not-resumed.md): A failed Python job was refused after a credential was renewed, or when a variable changed that only shared its name with a column.
 - [uncompressed-partitions-fill-short-lives](uncompressed-partitions-fill-short-lives.md): With `--compress off` on a slow link, workers with short lives did little but load their partitions.
 - [undeclared-input-resumes-as-a-mixture](undeclared-input-resumes-as-a-mixture.md): A program that declares no inputs was stopped, its files were replaced, and the same command committed a sum of both nights.
@@ -780,6 +862,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [unfinished-overwrite-deletes-a-restored-output](unfinished-overwrite-deletes-a-restored-output.md): An `--overwrite` that had failed or was still running deleted an output that was restored meanwhile, even if it was resumed without that flag.
 - [union-with-a-category-loses-the-order](union-with-a-category-loses-the-order.md): The `max` of low < mid < high was `mid` after `UNION ALL SELECT 'low'`.
 - [unlistable-hidden-folder-gets-the-old-answer](unlistable-hidden-folder-gets-the-old-answer.md): A Python job was reported as finished after a change of a file that its step opened in another user's hidden folder with mode 711.
+- [unnest-of-a-list-that-files-type-differently-has-no-rows](unnest-of-a-list-that-files-type-differently-has-no-rows.md): If two files typed `genotypes` differently, `unnest(genotypes)` gave no rows with status 0, and other uses were refused with false reasons.
 - [unread-column-fails-an-overwrite](unread-column-fails-an-overwrite.md): An overwrite from an Iceberg table's files failed for a column that was dropped and added again, though the job did not read it.
 - [unreadable-folder-that-is-not-read-refuses-a-job](unreadable-folder-that-is-not-read-refuses-a-job.md): A folder that the user could not open, such as `.hive-staging` or `lost+found`, refused a job even if it was hidden or outside the glob.
 - [unsent-bytes-make-a-rank-late](unsent-bytes-make-a-rank-late.md): A rank that was nearly done left its rows, because bytes that waited for their part to fill counted as a slow upload.
@@ -792,6 +875,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [vacuum-during-a-commit](vacuum-during-a-commit.md): If a vacuum removed a job's file between the reading of its footer and the commit, the call succeeded and the table could not be read.
 - [vacuumed-table-is-refused](vacuumed-table-is-refused.md): Once a vacuum had removed a dead file that Lockstep wrote, Lockstep refused to read the table.
 - [variable-of-a-python-wrapper-gets-the-old-answer](variable-of-a-python-wrapper-gets-the-old-answer.md): If `LOCKSTEP_PYTHON` was a script that exports a variable, a job was reported as finished after that variable had changed.
+- [vcfs-that-htslib-reads-are-refused](vcfs-that-htslib-reads-are-refused.md): An unknown `Type`, a tab after a record, or a Latin-1 byte in a column that was not read refused a file, and no option helped.
 - [verify-calls-a-right-geometry-wrong](verify-calls-a-right-geometry-wrong.md): `verify --rows-only` called another engine's right output wrong if it had a column of geometries.
 - [verify-calls-a-right-output-wrong-beside-an-unfinished-gen](verify-calls-a-right-output-wrong-beside-an-unfinished-gen.md): It took the files that were there for the table, and called a right output wrong.
 - [verify-calls-a-uuid-and-text-join-wrong](verify-calls-a-uuid-and-text-join-wrong.md): `verify` said that the right output of a join of UUIDs with text was wrong, where the manual says that it refuses such a key.
@@ -817,6 +901,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [wide-table-kills-small-workers](wide-table-kills-small-workers.md): A table of hundreds of columns killed small workers, and the job was not refused.
 - [window-waits-for-a-replaced-worker](window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
 - [woken-command-fails-its-standbys-job](woken-command-fails-its-standbys-job.md): After a pause longer than `--round-timeout`, a coordinator failed the job at once, even if a standby had carried it on meanwhile.
+- [woken-worker-is-taken-for-a-crash](woken-worker-is-taken-for-a-crash.md): A worker that was paused, replaced and woken was now and then reported as crashed, and the rest of its job was planned for half of the memory.
+- [woken-worker-of-a-restored-log-is-served](woken-worker-of-a-restored-log-is-served.md): After a log was restored and a standby of the frozen run took over, a worker that woke could call the new workers and answer them, with state from a round in no log.
 - [worker-in-another-directory-reads-no-input](worker-in-another-directory-reads-no-input.md): A Python program with a relative input committed a total of 0, or that of another folder, if its launcher started workers in another directory.
 - [worker-overwrites-an-earlier-output](worker-overwrites-an-earlier-output.md): A worker of the stack could replace a committed file of any earlier job below the output prefix.
 - [worker-with-more-to-compute-is-replaced](worker-with-more-to-compute-is-replaced.md): A healthy worker was replaced in a clean run because it had more rows to produce than the others.
@@ -832,9 +918,11 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [write-from-a-late-thread-is-lost](write-from-a-late-thread-is-lost.md): A file that a Python thread wrote after its step had returned could be lost.
 - [write-needs-four-times-the-table](write-needs-four-times-the-table.md): A Python step that wrote or sent a table of half of `r.memory` got its worker killed for its memory.
 - [yield-loses-answered-calls](yield-loses-answered-calls.md): A Go program with `Serve` could lose or double work, with status 0, if its job gave its places in the quota back in the middle of a round.
+- [zeroed-blocks-in-a-plain-file-lose-rows](zeroed-blocks-in-a-plain-file-lose-rows.md): A hole of zeros whose ends fell in one column became a value, and 2,000 rows were gone.
 - [zone-of-a-launcher-or-wrapper-gets-the-old-answer](zone-of-a-launcher-or-wrapper-gets-the-old-answer.md): A Python job was reported as finished after `TZ`, or a variable that a step's command reads, was changed in its launcher or added to the script that starts Python.
 - [zone-of-dateutil-gets-the-old-answer](zone-of-dateutil-gets-the-old-answer.md): A job that parsed "12:00 JST" with dateutil was resumed under another `TZ`, and committed a mixture.
 - [zone-that-only-the-data-asks-for](zone-that-only-the-data-asks-for.md): A Python job is resumed or reported under another `TZ` if only its data makes NumPy or pandas use local time.
 - [zoned-delta-partition-loses-its-zone](zoned-delta-partition-loses-its-zone.md): If a table had one time as a partition both with and without a zone, an overwrite from its own rows spelt both without.
 - [zoned-nanoseconds-cast-to-the-next-day](zoned-nanoseconds-cast-to-the-next-day.md): A time with a zone in the last 500 ns of a day became the next day's DATE.
 - [zoned-time-minus-months-and-hours](zoned-time-minus-months-and-hours.md): `taken - INTERVAL '1 month 12 hours'` was up to two days off DuckDB's answer near a month's end, if the time had a zone.
+- [zoned-times-bc-have-other-centuries](zoned-times-bc-have-other-centuries.md): `date_trunc` and `date_diff` by decades, centuries or millennia differed from DuckDB's for a zoned time before the year 1.

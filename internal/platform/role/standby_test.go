@@ -56,7 +56,7 @@ func TestAStandbyThatFinishesAJobTellsItsCommand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		flags.events = firstWrite{sync.OnceFunc(func() {
+		flags.events = event.NewRecorder(firstWrite{sync.OnceFunc(func() {
 			go func() {
 				select {
 				case <-over:
@@ -64,7 +64,7 @@ func TestAStandbyThatFinishesAJobTellsItsCommand(t *testing.T) {
 				case <-ctx.Done():
 				}
 			}()
-		})}
+		})}, "")
 		r, err := flags.run(ctx, []Program{{}})
 		if err != nil || r.Status != report.Succeeded {
 			t.Fatalf("it has ended with %+v, %v", r, err)
