@@ -13,7 +13,7 @@ import (
 // mostDepartures bounds the names that are kept from one look to the next.
 const mostDepartures = 1 << 20
 
-// departures collects the paths of files that are removed from some directories, or moved out of them, on this machine.
+// departures collects the paths of files that are removed from some directories, or moved out of them, on this machine. A folder's ends in a slash.
 type departures struct {
 	events *os.File
 	raw    syscall.RawConn
@@ -58,9 +58,13 @@ func (d *departures) drain(fd uintptr) {
 			mask, end := binary.NativeEndian.Uint32(events[4:]), syscall.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:])
 			if mask&syscall.IN_Q_OVERFLOW != 0 || len(d.names) == mostDepartures {
 				d.missed = true
-			} else if mask&(syscall.IN_ISDIR|syscall.IN_IGNORED) == 0 {
+			} else if mask&syscall.IN_IGNORED == 0 {
 				name := bytes.TrimRight(events[syscall.SizeofInotifyEvent:end], "\x00")
-				d.names[path.Join(d.directories[binary.NativeEndian.Uint32(events)], string(name))] = true
+				file := path.Join(d.directories[binary.NativeEndian.Uint32(events)], string(name))
+				if mask&syscall.IN_ISDIR != 0 {
+					file += "/"
+				}
+				d.names[file] = true
 			}
 			events = events[end:]
 		}

@@ -160,12 +160,18 @@ func (w *watch) look(ctx context.Context, job string, args Args, thorough bool) 
 			busy[directory] = true
 		}
 	}
-	if len(w.Busy) > 0 && len(busy) > 0 && sawStray(job, found.files) {
+	declared := declaredFiles{files: found.files}
+	for _, urls := range found.localURLs {
+		for _, url := range urls {
+			declared.urls = append(declared.urls, store.From(w.Directory, url))
+		}
+	}
+	if len(w.Busy) > 0 && len(busy) > 0 && sawStray(job, declared) {
 		touched = true
 	}
 	if w.Marks, w.Busy = found.marks, busy; len(busy) == 0 {
 		stopWatchingForStrays(job)
-	} else if err := watchForStrays(job, found.files); err != nil {
+	} else if err := watchForStrays(job, declared); err != nil {
 		return false, lockstep.Fatal(err)
 	}
 	rewritten, err := w.Code.look(ctx, args.localProgram(), thorough)

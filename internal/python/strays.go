@@ -1,11 +1,16 @@
 package python
 
 import (
+	"cmp"
+	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
 	"lockstep"
+	"lockstep/internal/data/text"
+	"lockstep/store"
 )
 
 // A directory's times say that a file has come and gone, but not which. Where temporary files do so in every attempt,
@@ -20,22 +25,44 @@ type strayWatch struct {
 	before map[string]bool
 }
 
-// sawStray reports whether a file like the inputs beside it may have left their directory since the last call.
-func sawStray(job string, files []lockstep.Input) bool {
+// declaredFiles are the local files of some declared URLs.
+type declaredFiles struct {
+	urls  []string
+	files []lockstep.Input
+}
+
+// sawStray reports whether something like the inputs may have left their directories since the last call.
+func sawStray(job string, d declaredFiles) bool {
 	found, isWatched := strayWatches.Load(job)
 	if !isWatched { // An earlier coordinator did that.
 		return true
 	}
 	w := found.(*strayWatch)
 	gone, isComplete := w.take()
-	kindOf := func(file string) [2]string { return [2]string{path.Dir(file), path.Ext(file)} }
-	kinds := map[[2]string]bool{}
-	for _, f := range files {
-		kinds[kindOf(f.Name)] = true
+	// Many tools' temporary files have no suffix, and so has a README.
+	suffixes, hasFolders := map[string]bool{}, map[string]bool{}
+	for _, f := range d.files {
+		suffixes[path.Ext(f.Name)] = true
+	}
+	if len(suffixes) > 1 {
+		delete(suffixes, "")
+	}
+	for directory := range d.directories() {
+		hasFolders[path.Dir(directory)] = true
 	}
 	saw := !isComplete
-	for file := range gone {
-		saw = saw || kinds[kindOf(file)] && !w.before[file] && !isTemporary(path.Base(file))
+	for name := range gone {
+		folder, isFolder := strings.CutSuffix(name, "/")
+		switch {
+		case w.before[name] || isTemporary(path.Base(name)):
+		case isFolder:
+			saw = saw || hasFolders[path.Dir(folder)] || strings.Contains(path.Base(folder), "=")
+		default:
+			saw = saw || suffixes[path.Ext(name)] && slices.ContainsFunc(d.urls, func(url string) bool {
+				url, _ = text.CutOptions(url)
+				return wouldHave(url, name)
+			})
+		}
 	}
 	if len(gone) > 0 {
 		w.before = gone
@@ -45,24 +72,43 @@ func sawStray(job string, files []lockstep.Input) bool {
 
 // isTemporary knows the names that SQLite and Python's tempfile give, and hidden ones.
 func isTemporary(name string) bool {
-	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "tmp") && path.Ext(name) == "" ||
+	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "tmp") ||
 		strings.HasSuffix(name, "-wal") || strings.HasSuffix(name, "-shm") || strings.HasSuffix(name, "-journal")
 }
 
-// watchForStrays begins to watch the directories of a job's local files, unless it does already.
-func watchForStrays(job string, files []lockstep.Input) error {
+// directories returns those of the files, and those above them as far as an input is searched.
+func (d declaredFiles) directories() map[string]bool {
+	var roots []string
+	for _, url := range d.urls {
+		url, _ = text.CutOptions(url)
+		if root, _, isGlob := store.CutGlob(url); isGlob {
+			url = cmp.Or(root, ".")
+		}
+		if info, err := os.Stat(store.Absolute(url)); err == nil && info.IsDir() {
+			roots = append(roots, store.Canonical(url)+"/")
+		}
+	}
+	all := map[string]bool{}
+	for _, f := range d.files {
+		for directory := path.Dir(f.Name); path.IsAbs(directory) && !all[directory]; directory = path.Dir(directory) {
+			real := store.Canonical(directory) + "/"
+			if directory != path.Dir(f.Name) && !slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(real, root) }) {
+				break
+			}
+			all[directory] = true
+		}
+	}
+	return all
+}
+
+// watchForStrays begins to watch a job's directories, unless it does already.
+func watchForStrays(job string, d declaredFiles) error {
 	if _, isWatched := strayWatches.Load(job); isWatched {
 		return nil
 	}
-	directories := map[string]bool{}
-	for _, f := range files {
-		if path.IsAbs(f.Name) {
-			directories[path.Dir(f.Name)] = true
-		}
-	}
-	d, err := watchDepartures(directories)
+	watching, err := watchDepartures(d.directories())
 	if err == nil {
-		strayWatches.Store(job, &strayWatch{departures: d})
+		strayWatches.Store(job, &strayWatch{departures: watching})
 	}
 	return err
 }

@@ -19,7 +19,10 @@ A script with no `txn` was killed as its commit landed, and its scheduler's retr
 Our first design refused whenever the record was there. That breaks "delete the night, then append it", the commonest way to make such a script repeatable. So the refusal holds only while the rows may still be there:
 one of that commit's files is live, or the history since has an operation that is not known to leave rows in their files, or has expired. An overwrite of the whole table ends the doubt.
 
-**What is left.** A script that writes its own local input again makes another job, as does one that reads the table that it appends to. Those need a `txn`, and the manual says so.
+An independent test of that broke it both ways. Any rewriting commit counted, so "delete the night, then append it" was refused after a compaction, with a message that said that the work was done. And our own overwrite from the table itself counted as removing the rows, so a retry doubled them.
+Now only a commit that removed one of those very files counts, empty partitions end the doubt, and a job that read the table says so in its commit. In doubt, the message says to look for the rows.
+
+**What is left.** Another writer's overwrite counts as removing the rows, even if it wrote them again: pyiceberg's is a delete and an append, like any other two. A script that writes its own local input again makes another job, as does one that reads the table that it appends to. Those need a `txn`, and the manual says so.
 
 **Cost.** The refusal comes after the job has run, and leaves its files to the vacuum. Iceberg keeps 1,000 records, about 100 KB.
 

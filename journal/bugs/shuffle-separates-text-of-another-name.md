@@ -8,6 +8,8 @@
 
 **Fix.** If most of a chunk's text spells numbers, dates or times, it is also compared with the key in the same position. As before, that holds only once DuckDB is loaded, and `group=` is the way on.
 
+Our first patterns knew only a time of day and a missing zone. An independent test added named zones, offsets that a cast drops, and digits beyond a unit.
+
 **What is left.** Numbers that are a minority among words, under another name. To count those would fail every program that counts words and has loaded DuckDB.
 
 **Cost.** Two patterns on 100 values of each chunk. A program that shuffles by version numbers in text, and then by a count, now needs a group.

@@ -12,7 +12,9 @@ A coordinator that has taken over has no names, and runs the round again. inotif
 **Tries that failed.** Suffixes of all directories together took one directory's `lock` for a stray, since another had inputs with no suffix. A watch in each worker would end with its own step, while others still read, and the kernel allows a user 128 of them.
 Excusing only SQLite's names would fail programs that keep a lock there, which the manual allows.
 
-**What is left.** A stray file that another machine puts into such a directory on NFS, and [what S3 keeps no trace of](file-that-came-and-went-is-counted.md).
+An independent test of our first fix failed right jobs whose temporary files did not match their glob, or had no suffix beside a README. It also passed strays in a new folder, and in a directory that has only folders. Those are mended.
+
+**What is left.** A stray file that comes under one name in two attempts in a row, one that another machine puts into such a directory on NFS, and [what S3 keeps no trace of](file-that-came-and-went-is-counted.md).
 
 **Cost.** None unless temporary files come and go. A temporary file like the inputs costs two attempts, not one.
 

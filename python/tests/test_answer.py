@@ -275,7 +275,7 @@ def test_an_answer_has_its_types_as_the_next_calls_table(others):
     described = [duckdb.sql(f"FROM '{file}'").types for file in ("t.parquet", *again.files())]
     assert (again.rows, described[1]) == (1, described[0])
     assert (answer.df()["id"][0], list(answer.df()["ids"][0]), answer.pl()["id"][0]) == (key, [key], key)
-    for table in again.dataset(), again.dataset().to_table(), pyarrow.dataset.dataset("t.parquet"):
+    for table in again.dataset(), answer.arrow(), pyarrow.dataset.dataset("t.parquet"):
         assert lockstep.sql(f"SELECT j FROM a WHERE id = '{key}'", tables={"a": table}).rows == 1
 
 

@@ -219,7 +219,7 @@ def write_as_spark_in_tokyo():
 def test_a_partition_that_spark_reads_in_its_own_zone_keeps_its_spelling(mode):
     rows = write_as_spark_in_tokyo()
     for table in in_utc(), rows:
-        lockstep.sql("SELECT * FROM t", tables={"t": table}, out="delta", mode=mode, workers=1, no_namespaces=True)
+        lockstep.sql("SELECT * FROM t", tables={"t": table}, out=in_utc(), mode=mode, workers=1, no_namespaces=True)
         assert by_k(Delta().read()) == by_k(rows)
     logs = (Path(f"delta/_delta_log/{version:020}.json").read_text().splitlines() for version in (1, 2, 3))
     spelled = [line["add"]["partitionValues"]["t"] for log in logs for line in map(json.loads, log) if "add" in line]
@@ -228,7 +228,7 @@ def test_a_partition_that_spark_reads_in_its_own_zone_keeps_its_spelling(mode):
 
 @pytest.mark.parametrize("mode", ["replace-partitions", "overwrite"])
 def test_a_partition_with_and_without_a_zone_is_not_merged(mode):
-    rows, how = write_as_spark_in_tokyo(), {"out": "delta", "workers": 1, "no_namespaces": True}
+    rows, how = write_as_spark_in_tokyo(), {"out": in_utc(), "workers": 1, "no_namespaces": True}
     later = pa.table({"k": [2], "t": [10**6]}, rows.schema)
     lockstep.sql("SELECT * FROM t", tables={"t": pa.concat_tables([rows, later])}, mode="append", **how)
     with pytest.raises(lockstep.Refused, match="both with and without a zone"):
@@ -246,6 +246,8 @@ def test_a_partition_that_the_log_spells_without_a_zone_is_refused_until_the_zon
     query = "SELECT * FROM d WHERE t = TIMESTAMPTZ '1970-01-01 00:00:00+00'"
     with pytest.raises(lockstep.Refused, match="does not say in which time zone"):
         lockstep.sql(query, tables={"d": "delta"}, out="out", workers=1, no_namespaces=True)
+    with pytest.raises(lockstep.Refused, match="does not say in which time zone"):
+        lockstep.sql("FROM t", tables={"t": Delta().read()}, out="delta", mode="replace-partitions", workers=1)
     found = lockstep.sql(query, tables={"d": in_utc()}, out="out", workers=1, no_namespaces=True).dataset().to_table()
     assert len(found) == 1 and by_k(found) == by_k(Delta().read())
 

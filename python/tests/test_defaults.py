@@ -100,6 +100,43 @@ def test_rows_that_are_gone_may_be_appended_again(lake, how):
     assert [k for k in held(lake) if k > 0] == [1, 2]
 
 
+@pytest.mark.parametrize("first", ["compaction", "delete of another row"])
+def test_a_night_that_was_deleted_may_be_appended_again_whatever_came_before(lake, first):
+    lake.append(pa.table({"k": [-1, -2], "night": ["a" if first != "compaction" else "b"] * 2}))
+    write(lake.load())
+    compact(lake) if first == "compaction" else lake.load().delete("k = -2")
+    lake.load().delete("night = 'a'" if first == "compaction" else "k > 0")
+    write(lake.load())
+    assert [k for k in held(lake) if k > 0] == [1, 2]
+
+
+@pytest.mark.parametrize("mode", ["overwrite", "replace-partitions"])
+def test_a_retry_is_known_after_the_table_was_rewritten_from_itself(lake, mode):
+    write(lake.load())
+    write(lake.load(), lake.load(), mode=mode)
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load())
+
+
+@pytest.mark.parametrize("first", ["append", "replace-partitions"])
+def test_the_callers_own_commit_hides_no_other_writers(lake, first):
+    table = lake.load()
+    lake.append(OTHER)
+    write(table, mode=first)
+    write(table, query="FROM t WHERE k = 1", mode="replace-partitions")
+    for mode in "replace-partitions", "overwrite":
+        with pytest.raises(lockstep.Failed, match="as a new object"):
+            write(table, pa.table({"k": [-5], "night": ["b"]}), mode=mode)
+    assert held(lake) == [-1, 1]
+
+
+def test_one_object_serves_any_number_of_the_callers_own_commits(lake):
+    table = lake.load()
+    for mode in "append", "overwrite", "replace-partitions", "overwrite":
+        write(table, mode=mode)
+    assert held(lake) == [1, 2]
+
+
 def test_rows_of_which_some_are_left_are_not_appended_again(lake):
     write(lake.load())
     lake.load().delete("k = 1")

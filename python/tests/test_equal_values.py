@@ -173,6 +173,11 @@ def test_a_time_with_nanoseconds_lies_with_its_text(year):
             "((DATE '2027-01-01' + i::INT) || ' 00:00:00+00')::TIMESTAMPTZ",
             False,
         ),
+        ("(DATE '2027-01-01' + i::INT) || ' 00:00:00 UTC'", "to_timestamp(i)", True),
+        ("(DATE '2027-01-01' + i::INT) || 'T00:00:00-05:00'", "DATE '2027-01-01' + i::INT", True),
+        ("(DATE '2027-01-01' + i::INT) || ' 00:00:00+09'", "make_timestamp(i)", True),
+        ("(DATE '2027-01-01' + i::INT) || ' 00:00:00.25'", "make_timestamp(i)::TIMESTAMP_S", True),
+        ("(DATE '2027-01-01' + i::INT) || ' 00:00:00.25'", "make_timestamp(i)::TIMESTAMP_MS", False),
         ("if(i % 10 = 5, i || '.4', 'word ' || i)", "i", False),  # A program may shuffle by a word and then by a count.
     ],
 )

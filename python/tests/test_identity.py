@@ -279,21 +279,33 @@ def step(r):
     assert answer() == ["good"]
 
 
-@pytest.mark.parametrize("url", ["in", "in/*.txt"])
-def test_a_temporary_file_excuses_no_stray_file_in_its_own_directory(url):
+@pytest.mark.parametrize(
+    ("url", "good", "stray"),
+    [("in", "a.txt", "b.txt"), ("in/*.txt", "a.txt", "b.txt"), ("in", "a.txt", "n=2/b.txt"), ("in", "one/a.txt", "b.txt")],
+)
+def test_a_temporary_file_excuses_no_stray_file_in_its_own_directory(url, good, stray):
     program = f"""
 # lockstep-input: {url}
 import glob, os
 def step(r):
     os.system("sleep 0.02; touch in/genes.db-wal; rm in/genes.db-wal; echo >> attempts")
     meddles = os.path.getsize("attempts") == 2
-    if meddles: os.system("touch in/stray.txt")
-    r.write({{"v": glob.glob("in/*.txt")}})
-    if meddles: os.remove("in/stray.txt")
+    if meddles: os.system("mkdir -p $(dirname in/{stray}); touch in/{stray}")
+    r.write({{"v": glob.glob("in/**/*.txt", recursive=True)}})
+    if meddles: os.system("rm -r in/{stray.partition("/")[0]}")
 """
     put("home/program.py", program)
+    put(f"in/{good}")
+    assert answer() == [f"in/{good}"]
+
+
+@pytest.mark.parametrize(("url", "name"), [("in/a*.txt", "b$$.txt"), ("in", "sort$$"), ("in", "tmp$$.txt"), ("in", "work.txt")])
+def test_a_temporary_file_may_be_like_the_inputs(url, name):
+    step = f"def step(r): os.system('sleep 0.02; touch in/{name}; rm in/{name}')"
+    put("home/program.py", f"# lockstep-input: {url}\nimport os\n{step}")
     put("in/a.txt")
-    assert answer() == ["in/a.txt"]
+    put("in/README")
+    assert run().report["status"] == "succeeded"
 
 
 def test_a_temporary_file_beside_a_glob_may_outlast_some_rounds():

@@ -171,7 +171,7 @@ def sql(  # type: ignore[misc]
             result = _commit(url, flags | {"for_arrow": True}, lambda job: _run_sql(query, tables, progress, job))
             from lockstep._formats import _result_dataset
 
-            return Answer(result.rows, result.report, *_result_dataset.in_memory(result.dataset(), result.files()))
+            return Answer(result.rows, result.report, *_result_dataset.in_memory(result.out, result.files()))
     if txn is not None:
         tables, flags = (dict(zip(given, _repeatable(given.values()), strict=True)) for given in (tables, flags))
     with closing(Once()) if txn else nullcontext() as once:

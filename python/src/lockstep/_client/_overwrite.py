@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from lockstep._client import _inputs
 from lockstep._client._input_files import Named
@@ -21,6 +22,19 @@ from lockstep._store._urls import canonical
 
 # Tables leave such folders to their users. One with "=" is a partition's.
 HIDDEN_FOLDER = re.compile(r"/[_.][^/=]*/")
+# The attribute in which the caller's object has its version after our last commit, and the Unseen up to that.
+UNSEEN = "_lockstep_unseen"
+
+
+class Unseen(NamedTuple):
+    """Versions between which a call has brought its caller's object up to date, past other writers' commits."""
+
+    before: object
+    after: object
+    #: The prefix of that call's own files.
+    own: str
+    #: Whether it has replaced rows in between, so that files may be gone for that.
+    has_replaced: bool = False
 
 
 class Reading:
@@ -29,6 +43,8 @@ class Reading:
     def __init__(self, target: Target) -> None:
         self._target = target
         self._versions: set[object] = set()  # of the inputs that are the table itself
+        shown, unseen = getattr(target.callers, UNSEEN, (None, []))
+        self._unseen: list[Unseen] = unseen if shown == target.loaded else []
 
     def note(self, table: object, list_it: Callable[[], str]) -> str:
         """Lists an input, and returns what the command is given for it. Raises Refused if it names the target's files."""
@@ -56,8 +72,34 @@ class Reading:
 
     def check_unchanged(self, files: Sequence[Written], mode: Mode) -> None:
         """Raises if committing the files to the target's present version would undo a commit that the caller has not seen."""
-        if mode != "append" and (self._versions - {self._target.version()} or self._target.has_changed(files, mode)):
-            raise Failed(f"{self._target.name} has changed since it was loaded, and that change would be lost: load it again")
+        if mode == "append":
+            return
+        target, beside = self._target, None if mode == "overwrite" else files
+        spans = [*self._unseen, Unseen(target.loaded, target.version(), "")]
+        if self._versions - {target.version()} or not target.has_loaded_columns() or any(self._differ(s, beside) for s in spans):
+            raise Failed(
+                f"{target.name} has changed since it was loaded, and that change would be lost: load it again, as a new object"
+            )
+
+    def _differ(self, span: Unseen, beside: Sequence[Written] | None) -> bool:
+        if span.before == span.after or beside == []:
+            return False
+        before, after = (self._target.rows_at(version, beside) for version in (span.before, span.after))
+        if before is None or after is None:
+            return True
+        others = {url: deleted for url, deleted in after.items() if not (span.own and url.startswith(span.own))}
+        return any(before.get(url, ...) != others[url] for url in others) if span.has_replaced else others != before
+
+    def show(self, own: str, built_on: object = None, has_replaced: bool = False) -> None:
+        """Brings the caller's object up to date. Rows that were read from it before still lack others' commits."""
+        target, loaded = self._target, self._target.loaded
+        shown = target.show()
+        if built_on is None:
+            unseen = [Unseen(loaded, shown, own)]
+        else:
+            is_alone = shown == target.version() and target.follows(built_on)
+            unseen = [Unseen(loaded, built_on, own), Unseen(built_on, built_on if is_alone else shown, own, has_replaced)]
+        setattr(target.callers, UNSEEN, (shown, self._unseen + [span for span in unseen if span.before != span.after]))
 
     @property
     def has_its_rows(self) -> bool:

@@ -150,7 +150,7 @@ class Write:
             if earlier := self._earlier():
                 return earlier
             if self._has_committed(record):
-                self.target.show()
+                self._reading.show(self._prefix)
                 return None
         except self._failures:
             pass
@@ -162,17 +162,19 @@ class Write:
     def _has_committed(self, record: str | Call | None) -> bool:
         return isinstance(record, Call) and self.target.last_call(record.job) == record.number
 
-    def _check_no_retry(self, call: Call) -> None:
+    def _check_no_retry(self, call: Call, files: Sequence[Written]) -> None:
         """Refuses to append rows that the same job has appended, unless those are known to be gone."""
-        if (earlier := self.target.last_call(call.job)) is None or not (live := self.target.files()):
+        target = self.target
+        if (earlier := target.last_call(call.job)) is None or not (beside := target.rows_at(target.version(), files)):
             return
         prefix = self._prefix_of(earlier)
-        if any(url.startswith(prefix) for url in live) or self.target.may_have_moved_rows(call.job):
+        said = f"an earlier call with the same arguments and inputs has appended these rows to {target.name}"
+        if any(url.startswith(prefix) for url in beside):
             raise Refused(
-                f"an earlier call with the same arguments and inputs has appended these rows to {self.target.name}, so this one "
-                "has committed nothing. If it is a retry, the work is done. To append them again, give a new txn. "
-                "A retry that gives the txn of its first try just returns"
+                f"{said}, which still has them, so this one has committed nothing. To append them again, give a new txn"
             )
+        if target.may_have_moved_rows(call.job, prefix):
+            raise Refused(f"{said}, which has rewritten their files and may still have them: {LOOK_FOR_ROWS}")
 
     def _earlier(self) -> dict[str, Any] | None:
         if self._txn is None or (rows := self.target.rows_of(self._txn)) is None:
@@ -183,7 +185,7 @@ class Write:
                 f"{self.target.name} has been rolled back since the txn {self._txn!r} was committed, "
                 f"or has rewritten its files and cleared the history that would tell: {LOOK_FOR_ROWS}"
             )
-        self.target.show()
+        self._reading.show(self._prefix)
         return {"status": "succeeded", "rows_out": rows, "already_committed": True}
 
     def _check_not_forgotten(self) -> None:
@@ -231,7 +233,7 @@ class Write:
             if self._has_committed(record):  # The commit was sent twice, and came before itself.
                 break
             if files and self._mode == "append" and isinstance(record, Call):
-                self._check_no_retry(record)
+                self._check_no_retry(record, files)
             if target.shape(self._mode) != shape:
                 raise Failed(f"the columns or partitions of {target.name} changed during the job, so nothing was committed")
             self._reading.check_unchanged(files, self._mode)
@@ -246,7 +248,7 @@ class Write:
         else:
             raise Failed(f"other writers to {target.name} came first {COMMIT_TRIES} times, so nothing was committed")
         self._undo_if_vacuumed(urls, before)
-        target.show()
+        self._reading.show(self._prefix, before, self._mode != "append")
         return None
 
     def _undo_if_vacuumed(self, urls: Sequence[str], before: object) -> None:

@@ -3,6 +3,7 @@
 pyarrow is imported only where it is needed. With pandas, which it brings in, that takes longer than listing 50,000 files.
 """
 
+import itertools
 import json
 import os
 import re
@@ -118,13 +119,12 @@ def _lines(table: DeltaTable) -> list[str]:
     root = _urls.url(unquote(table.table_uri))
     name = f"the Delta table {root}"
     _check_protocol(table, name)
+    check_zones(table, name)
     metadata = table.metadata()
     mapping = metadata.configuration.get("delta.columnMapping.mode", "none").lower()
     columns = [_field(field, mapping) for field in json.loads(table.schema().to_json())["fields"]]
     for column in columns:
         if column["name"] in metadata.partition_columns:
-            if column["type"] == "timestamp":
-                _check_zone(table, name, [column["name"], *column.get("stored", [])])
             column |= {"id": None, "stored": []}  # The log's value counts, whatever a file holds.
     try:
         actions = Table.from_arrow(table.get_add_actions())
@@ -138,15 +138,18 @@ def _lines(table: DeltaTable) -> list[str]:
     return _table_list.lines(columns, files, deletion_vectors(table, name, actions, set(urls)))
 
 
-def _check_zone(table: DeltaTable, name: str, column: list[str]) -> None:
-    """Refuses a timestamp partition that may be in another zone than UTC. It is given the column's names."""
-    if (table._storage_options or {}).get(ZONE_OPTION) == "UTC":
+def check_zones(table: DeltaTable, name: str) -> None:
+    """Refuses timestamp partitions that may be in another zone than UTC."""
+    by = table.metadata().partition_columns
+    instants = [one for one in json.loads(table.schema().to_json())["fields"] if one["name"] in by and one["type"] == "timestamp"]
+    if not instants or (table._storage_options or {}).get(ZONE_OPTION) == "UTC":
         return
-    for text in (partition.get(key) or "" for partition in table.partitions() for key in column):
+    for partition, field in itertools.product(table.partitions(), instants):
+        text = partition.get(field["name"]) or partition.get(field["metadata"].get("delta.columnMapping.physicalName")) or ""
         if IN_AN_UNKNOWN_ZONE.fullmatch(text):
             raise Refused(
-                f"{name} has the partition {column[0]}={text}, and its log does not say in which time zone. If its writer was "
-                f'in UTC, give DeltaTable(url, storage_options={{"{ZONE_OPTION}": "UTC"}}). Otherwise have Spark write it again, '
+                f"{name} has the partition {field['name']}={text}, and its log does not say in which time zone. If that was "
+                f'UTC, give DeltaTable(url, storage_options={{"{ZONE_OPTION}": "UTC"}}). Otherwise have Spark write it again, '
                 "with spark.databricks.delta.write.utcTimestampPartitionValues set to true"
             )
 

@@ -7,7 +7,7 @@ import os
 import re
 import time
 from bisect import bisect_left
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
 from itertools import takewhile
@@ -24,7 +24,7 @@ from deltalake.transaction import AddAction, RemoveAction
 from lockstep._errors import Error, Refused
 from lockstep._formats import _deleted_rows, _delta, _libraries
 from lockstep._formats._output_files import Column, Leaf, Written
-from lockstep._formats._target import Call, Conflict, Mode, Partition, Shape
+from lockstep._formats._target import REWRITES, Call, Conflict, Mode, Partition, Shape
 from lockstep._store import _credentials, _files, _urls
 from lockstep._store._urls import canonical
 
@@ -77,18 +77,19 @@ class DeltaTarget:
         self.root = _root(table)
         self.name = f"the Delta table {self.root}"
         self.identity = str(table.metadata().id)
-        self._callers = self._table = table
-        self._loaded = table.version()
+        self.callers = self._table = table
+        self.loaded, self._loaded_fields = table.version(), self._fields()
 
     @_credentials.as_the_commands()
     def refresh(self) -> None:
-        if self._table is self._callers:  # That may be an input too, at the version that it has.
-            self._table = DeltaTable(self._callers.table_uri, storage_options=self._callers._storage_options)
+        if self._table is self.callers:  # That may be an input too, at the version that it has.
+            self._table = DeltaTable(self.callers.table_uri, storage_options=self.callers._storage_options)
         else:
             self._table.update_incremental()
 
-    def show(self) -> None:
-        self._callers.update_incremental()
+    def show(self) -> int:
+        self.callers.update_incremental()
+        return self.callers.version()
 
     def version(self) -> int:
         return self._table.version()
@@ -171,41 +172,43 @@ class DeltaTarget:
     def last_call(self, job: str) -> int | None:
         return self._table.transaction_version(_call(job))
 
-    def may_have_moved_rows(self, job: str) -> bool:
-        count = self.version() - (self._table.transaction_version(_call_place(job)) or 0)
-        since = list(self._table.history(count)) if count > 0 else []
+    def may_have_moved_rows(self, job: str, prefix: str) -> bool:
+        def count_at(version: int) -> int:
+            return sum(url.startswith(prefix) for url in self._files_at(version) or [])
+
+        first = self._table.transaction_version(_call_place(job)) or 0
+        since = list(self._table.history(self.version() - first + 1))
         for commit in takewhile(lambda commit: commit.get("operation") != "RESTORE", since):
             parameters = commit.get("operationParameters", {})
-            if parameters.get("mode") == "Overwrite" and not parameters.get("predicate") and _writes_anew(commit):
+            if parameters.get("mode") == "Overwrite" and not parameters.get("predicate") and not _may_copy_rows(commit):
                 return False
-        return len(since) < count or not all(_writes_anew(one) or _copies_no_row(one) for one in since)
+        if len(since) <= self.version() - first or self._at(first) is None:
+            return True
+        return any(count_at(one["version"]) < count_at(one["version"] - 1) for one in since if _may_copy_rows(one))
 
-    def has_changed(self, files: Sequence[Written], mode: Mode) -> bool:
-        if str(self._table.metadata().id) != self.identity:
-            return True
-        if self.version() == self._loaded:
-            return False
-        if (table := self._at(self._loaded)) is None:
-            return True
-        by = self._partition_columns(mode) if mode == "replace-partitions" else []
-        partitions = {_partition(file, by) for file in files} if mode == "replace-partitions" else {()}
-        then = DeltaTarget(table)
+    def follows(self, before: int) -> bool:
+        return self.version() == before + 1
+
+    def has_loaded_columns(self) -> bool:
+        fields = self._fields()
+        return str(self._table.metadata().id) == self.identity and all(field in fields for field in self._loaded_fields)
+
+    def rows_at(self, version: int, beside: Sequence[Written] | None) -> dict[str, object] | None:
+        if (table := self._table if version == self.version() else self._at(version)) is None:
+            return None
         is_alike = table.metadata().partition_columns == self._table.metadata().partition_columns
-        is_alike &= all(field in self._fields() for field in then._fields())
-        return not is_alike or then._rows_in(partitions, by) != self._rows_in(partitions, by)
-
-    def _rows_in(self, partitions: Container[object], by: Sequence[Column]) -> dict[str, object]:
-        """Returns the files of some partitions, with what is deleted of each."""
+        by = self._partition_columns("append") if is_alike and beside is not None else []
+        partitions = {_partition(file, by) for file in beside or []} if by else {()}
         # An older deltalake does not say which files have a deletion vector, so any commit may have made one.
-        unknown = self.version() if "deletionVectors" in (self._table.protocol().reader_features or []) else None
-        live = self._partitioned(by)
-        return {file["path"]: file.get("deletion_vector", unknown) for file, values in live if values in partitions}
+        unknown = version if "deletionVectors" in (table.protocol().reader_features or []) else None
+        live = DeltaTarget(table)._partitioned(by) if beside is None or beside else []
+        return {self._url(file["path"]): file.get("deletion_vector", unknown) for file, values in live if values in partitions}
 
     def _fields(self) -> list[dict[str, Any]]:
         return list(json.loads(self._table.schema().to_json())["fields"])
 
     def undo(self, before: int) -> bool:
-        if self.version() != before + 1:
+        if not self.follows(before):
             return False
         self._table.restore(before, commit_properties=CommitProperties(max_commit_retries=0))
         return True
@@ -223,6 +226,8 @@ class DeltaTarget:
             raise Refused(f"{self.name} may only be appended to")
         if mode == "overwrite":
             self._check_removable(_paths(self._table))
+        elif mode == "replace-partitions":
+            _delta.check_zones(self._table, self.name)
         is_mapped = self._is_mapped()
         columns = [self._member(field, is_mapped) for field in self._fields()]
         return Shape([replace(c, omitted=c.name in partitions) for c in columns], [Partition(name) for name in partitions])
@@ -274,12 +279,14 @@ class DeltaTarget:
         how, filters, removed = self._replacing(files, by, now) if mode == "replace-partitions" else (mode, None, [])
         # deltalake may take its own commit for another writer's if the answer is lost. A record makes that a conflict.
         if isinstance(txn, Call):
-            recorded = [Transaction(_call(txn.job), txn.number, now), Transaction(_call_place(txn.job), version + 1, now)]
+            records = {_call(txn.job): txn.number, _call_place(txn.job): version + 1}
         else:  # A txn is an application of its own, since nights come in any order. That leaves its version free for the rows.
             records = {_application(txn): sum(file.rows for file in files), _place(txn): version + 1}
-            recorded = [Transaction(application, number, NEVER_EXPIRES) for application, number in records.items()]
+        recorded = [Transaction(application, number, NEVER_EXPIRES) for application, number in records.items()]
         properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
         properties.custom_metadata = {NO_ROLLBACK: json.dumps([self._last_rollback(COMMITS_TO_A_NOTE), version])}
+        if has_its_rows:
+            properties.custom_metadata[REWRITES] = "true"
         try:
             table.create_write_transaction(
                 [*added, *removed], how, table.schema(), metadata.partition_columns, filters, commit_properties=properties
@@ -412,16 +419,14 @@ def _call_place(job: str) -> str:
     return f"lockstep.call-place:{job}"
 
 
-def _writes_anew(commit: dict[str, Any]) -> bool:
+def _may_copy_rows(commit: dict[str, Any]) -> bool:
     """With a predicate, another writer's overwrite keeps the rest of a file in a new one. Ours replaces whole partitions."""
-    is_whole = NO_ROLLBACK in commit or not commit.get("operationParameters", {}).get("predicate")
-    return commit.get("operation") == "WRITE" and is_whole
-
-
-def _copies_no_row(commit: dict[str, Any]) -> bool:
-    metrics = commit.get("operationMetrics", {})
-    copied = metrics.get("num_copied_rows", metrics.get("numCopiedRows"))  # deltalake's name, and Spark's
-    return commit.get("operation") in KEEP_ROWS_IN_PLACE or commit.get("operation") == "DELETE" and str(copied) == "0"
+    operation, metrics = commit.get("operation"), commit.get("operationMetrics", {})
+    if operation == "WRITE":
+        return REWRITES in commit if NO_ROLLBACK in commit else bool(commit.get("operationParameters", {}).get("predicate"))
+    if operation == "DELETE":
+        return str(metrics.get("num_copied_rows", metrics.get("numCopiedRows"))) != "0"  # deltalake's name, and Spark's
+    return operation not in KEEP_ROWS_IN_PLACE
 
 
 def _typed(column: Column, stored: Any) -> Any:

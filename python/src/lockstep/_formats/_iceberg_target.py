@@ -13,7 +13,7 @@ from pyiceberg.catalog import Catalog
 from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import MetricModeTypes, PrimitiveToPhysicalType, StatsAggregator, compute_statistics_plan
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestEntryStatus
 from pyiceberg.partitioning import PartitionField
 from pyiceberg.schema import Schema, index_by_name, make_compatible_name, visit
 from pyiceberg.table import StaticTable, Table
@@ -27,7 +27,7 @@ from lockstep._errors import Refused
 from lockstep._formats import _iceberg_manifests, _libraries
 from lockstep._formats._in_memory import Rows
 from lockstep._formats._output_files import Column, Written
-from lockstep._formats._target import Call, Conflict, Mode, Partition, Shape
+from lockstep._formats._target import REWRITES, Call, Conflict, Mode, Partition, Shape
 from lockstep._store import _files, _urls
 
 # pyiceberg writes no later one.
@@ -56,15 +56,15 @@ class IcebergTarget:
         self._spelled = table.location_provider().data_path.rstrip("/")
         self.root = _url(self._spelled)
         self.identity = str(table.metadata.table_uuid)
-        self._callers, self._table = table, copy.copy(table)  # That may be an input too, at the snapshot that it has.
-        self._loaded = copy.copy(table)
+        self.callers, self._table = table, copy.copy(table)  # That may be an input too, at the snapshot that it has.
+        self.loaded, self._loaded_schema = self.version(), table.schema()
         self._table.catalog = cast(Catalog, _TriedOnce(table.catalog))
 
     def refresh(self) -> None:
         self._table.refresh()
 
-    def show(self) -> None:
-        self._callers.refresh()
+    def show(self) -> object:
+        return self.callers.refresh().metadata.current_snapshot_id or 0
 
     def version(self) -> object:
         return self._table.metadata.current_snapshot_id or 0
@@ -73,10 +73,10 @@ class IcebergTarget:
         if not isinstance(table, Table) or table.metadata.table_uuid != self._table.metadata.table_uuid:
             return None
         # A change of schema makes no snapshot, but rows are read by the old names and written by the new.
-        return table.metadata.current_snapshot_id or 0 if self._has_columns_of(table) else "with other columns"
+        return table.metadata.current_snapshot_id or 0 if self._has_columns_of(table.schema()) else "with other columns"
 
-    def _has_columns_of(self, table: Table) -> bool:
-        return index_by_name(table.schema()).items() <= index_by_name(self._table.schema()).items()
+    def _has_columns_of(self, schema: Schema) -> bool:
+        return index_by_name(schema).items() <= index_by_name(self._table.schema()).items()
 
     def log(self) -> str:
         return _url(self._table.metadata_location)
@@ -119,40 +119,41 @@ class IcebergTarget:
         call = self._calls().get(f"{CALL}.{job}")
         return None if call is None else int(call[1])
 
-    def may_have_moved_rows(self, job: str) -> bool:
+    def may_have_moved_rows(self, job: str, prefix: str) -> bool:
         place, may_have = self._calls()[f"{CALL}.{job}"][0], False
         for snapshot in self._ancestors():
             if _place(snapshot) == place or _place(snapshot)[0] < place[0]:
                 return may_have
             if (summary := snapshot.summary) is None:
                 return True
-            if summary.operation not in (Operation.APPEND, Operation.DELETE) and not summary[NO_ROLLBACK]:
-                may_have = True
+            if summary[REWRITES] or summary.operation not in (Operation.APPEND, Operation.DELETE) and not summary[NO_ROLLBACK]:
+                may_have = may_have or any(_url(path).startswith(prefix) for path in self._removed_by(snapshot))
             elif summary["total-records"] == (summary["added-records"] or "0"):  # It has kept nothing from before.
                 return False
         return True
 
-    def has_changed(self, files: Sequence[Written], mode: Mode) -> bool:
-        if not self._has_columns_of(self._loaded):
-            return True
-        if (loaded := self._loaded.metadata.current_snapshot_id) == self._table.metadata.current_snapshot_id:
-            return False
-        if loaded is not None and self._table.snapshot_by_id(loaded) is None:  # Its manifests may have expired with it.
-            return True
-        partitions = {file.partition for file in self._describe(files)}
+    def _removed_by(self, snapshot: Snapshot) -> Iterator[str]:
+        for manifest in snapshot.manifests(self._table.io):
+            if manifest.added_snapshot_id == snapshot.snapshot_id:
+                entries = manifest.fetch_manifest_entry(self._table.io, discard_deleted=False)
+                yield from (entry.data_file.file_path for entry in entries if entry.status == ManifestEntryStatus.DELETED)
 
-        def rows_in(table: Table) -> set[str]:
-            """Deletes of another partitioning may apply to any partition."""
-            manifests = (one for content in ManifestContent for one in _iceberg_manifests.current(table, content))
-            live, spec = (one.file for one in _iceberg_manifests.live(table, manifests)), self._table.spec().spec_id
-            return {
-                file.file_path for file in live if mode == "overwrite" or file.spec_id != spec or file.partition in partitions
-            }
+    def follows(self, before: int) -> bool:
+        return (snapshot := self._table.current_snapshot()) is not None and (snapshot.parent_snapshot_id or 0) == before
 
-        return rows_in(self._loaded) != rows_in(self._table)
+    def has_loaded_columns(self) -> bool:
+        return self._has_columns_of(self._loaded_schema)
+
+    def rows_at(self, version: int, beside: Sequence[Written] | None) -> dict[str, object] | None:
+        if (snapshot := self._table.snapshot_by_id(version)) is None:
+            return None if version else {}
+        # Files of another partitioning may concern any partition.
+        partitions, spec = {file.partition for file in self._describe(beside or [])}, self._table.spec().spec_id
+        live = (one.file for one in _iceberg_manifests.live(self._table, snapshot.manifests(self._table.io)))
+        return {_url(one.file_path): None for one in live if beside is None or one.spec_id != spec or one.partition in partitions}
 
     def undo(self, before: int) -> bool:
-        if (self._ancestors()[0].parent_snapshot_id or 0) != before:
+        if not self.follows(before):
             return False
         snapshots = self._table.manage_snapshots()
         (snapshots.rollback_to_snapshot(before) if before else snapshots.remove_branch(MAIN_BRANCH)).commit()
@@ -183,7 +184,7 @@ class IcebergTarget:
             raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
         removed = self._replaced(added, mode)
         with self._table.transaction() as transaction:
-            update = transaction.update_snapshot(self._summary(txn))
+            update = transaction.update_snapshot(self._summary(txn) | ({REWRITES: "true"} if has_its_rows else {}))
             with update.overwrite() if removed else update.fast_append() as snapshot:
                 snapshot.schema = self._schema_for_partitions  # type: ignore[method-assign]
                 if removed:

@@ -15,8 +15,13 @@ from lockstep._store import _files
 ANNOTATION = re.compile(r" \((?!Int\()(\w+(?:\([^()]*\))?)\)(?:;| \{)$", re.MULTILINE)
 
 
-def of(root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[str, str]]) -> pyarrow.dataset.Dataset:
-    """Returns a dataset of files below a directory. Each partition column has a name and a type."""
+def of(
+    root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[str, str]], has_extensions: bool = False
+) -> pyarrow.dataset.Dataset:
+    """Returns a dataset of files below a directory. Each partition column has a name and a type.
+
+    With the extension types for UUIDs and JSON, pyarrow could not filter it by those columns.
+    """
     if not urls:
         return pyarrow.dataset.dataset(pa.table({}))
     filesystem, path = _files.locate(root)
@@ -25,7 +30,7 @@ def of(root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[str, 
     def with_unit(unit: str) -> pyarrow.dataset.Dataset:
         return pyarrow.dataset.dataset(
             sorted(_files.split(url)[1] for url in urls),  # As for other readers, the first by name gives the columns.
-            format=pyarrow.dataset.ParquetFileFormat(coerce_int96_timestamp_unit=unit, arrow_extensions_enabled=True),
+            format=pyarrow.dataset.ParquetFileFormat(coerce_int96_timestamp_unit=unit, arrow_extensions_enabled=has_extensions),
             filesystem=filesystem,
             partitioning=pyarrow.dataset.partitioning(in_paths, flavor="hive") if partition_columns else None,
             partition_base_dir=path,
@@ -34,8 +39,9 @@ def of(root: str, urls: Sequence[str], partition_columns: Sequence[Mapping[str, 
     return _int96.in_exact_units(with_unit, urls)
 
 
-def in_memory(dataset: pyarrow.dataset.Dataset, urls: Sequence[str]) -> tuple[pa.Table, list[bytes]]:
+def in_memory(root: str, urls: Sequence[str]) -> tuple[pa.Table, list[bytes]]:
     """Returns the rows of an output with no partitions, and its files if they have a type that Arrow lacks."""
+    dataset = of(root, urls, [], has_extensions=True)
     if not urls:
         return dataset.to_table(), []
     urls = sorted(urls)

@@ -12,6 +12,8 @@ if TYPE_CHECKING:  # Every program imports this module for Mode, and pyarrow is 
     from lockstep._formats._output_files import Column, Written
 
 Mode: TypeAlias = Literal["append", "overwrite", "replace-partitions"]
+# A commit has this note if its job has read the rows that it replaces.
+REWRITES = "lockstep.rewrites"
 
 
 @dataclass(frozen=True)
@@ -51,6 +53,9 @@ class Target(Protocol):
     root: str
     #: What no other table has, not even one in the same directory.
     identity: str
+    #: The caller's own object, and its version when it was given.
+    callers: Any
+    loaded: Any
     #: What its library raises.
     errors: tuple[type[Exception], ...]
 
@@ -82,11 +87,20 @@ class Target(Protocol):
     def last_call(self, job: str) -> int | None:
         """Returns the number of the last call that has committed a job, if the table has a record of one."""
 
-    def may_have_moved_rows(self, job: str) -> bool:
-        """Is false if the history shows that none of that commit's rows is now in another commit's file."""
+    def may_have_moved_rows(self, job: str, prefix: str) -> bool:
+        """Is false if the history shows that no row of that commit, whose files have the prefix, is now in another file."""
 
-    def has_changed(self, files: Sequence[Written], mode: Mode) -> bool:
-        """Reports whether what the files would replace differs from what the caller's object had when it was given."""
+    def follows(self, before: Any) -> bool:
+        """Reports whether just one commit has come since a version."""
+
+    def has_loaded_columns(self) -> bool:
+        """Reports whether it is still the table that the caller's object was, with those columns."""
+
+    def rows_at(self, version: Any, beside: Sequence[Written] | None) -> dict[str, object] | None:
+        """Returns the URLs of a version's files, each with what is deleted of it, or None if the version has expired.
+
+        Unless `beside` is None, they are only those that may have rows of the same partitions.
+        """
 
     def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, has_its_rows: bool) -> None:
         """Raises Conflict if another commit since this version matters. `has_its_rows` says that the job read this table."""
@@ -94,8 +108,8 @@ class Target(Protocol):
     def undo(self, before: Any) -> bool:
         """Rolls the table back to a version, unless more than one commit has come since."""
 
-    def show(self) -> None:
-        """Brings the caller's own object up to date."""
+    def show(self) -> object:
+        """Brings the caller's own object up to date, and returns its version."""
 
     def files(self) -> list[str]: ...
 

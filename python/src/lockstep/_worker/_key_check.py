@@ -26,13 +26,22 @@ from lockstep._arrow import _layouts
 MANTISSA = {32: 24, 64: 53}
 # A double holds the powers of ten up to this. An engine divides by one to cast a decimal.
 EXACT_POWER_OF_TEN = 22
-TEXT, ZONE, DAY = "text", "zone", "day"
+TEXT, ZONE, DAY, OFFSET = "text", "zone", "day", "offset"
 NUMBER = r"^[+-]?(?P<whole>\d*)\.?(?P<fraction>\d*)(?:[eE](?P<sign>[+-]?)(?P<exponent>\d+))?$"
 # What DuckDB casts to a number with a fraction, or to a float.
 SPELLS_A_NUMBER = r"^\s*[+-]?(\d(_?\d)*\.?(\d(_?\d)*)?|\.\d(_?\d)*)([eE][+-]?\d+)?\s*$"
 SPELLS_A_DAY = r"^\s*\d{4}[-/]\d\d?[-/]\d\d?([ T].*)?$"
-HAS_A_TIME = r"\d[ T][\d:.]*[1-9]"
-HAS_A_ZONE = r":\d\d(\.\d*)? ?[-+A-Z]"
+# What a cast would change, by a pattern of the texts that it does that to. A timestamp's unit names its rounding.
+HAS_AN_OFFSET = r":\d\d(\.\d*)? ?([-+][\d:]*[1-9]|[A-Za-z]{2})"
+CHANGES_TEXT = {
+    DAY: r"\d[ T][\d:.]*[1-9]|" + HAS_AN_OFFSET,
+    OFFSET: HAS_AN_OFFSET,
+    "s": r":\d\d\.\d*[1-9]",
+    "ms": r":\d\d\.\d{3,}[1-9]",
+    "us": r"^\s*(0|1[0-8]|19[0-6]).*:\d\d\.\d{6,}[1-9]",  # From 1970 on, a shuffle cuts them as a cast does.
+}
+# Only such text is placed by its instant.
+STATES_ITS_OFFSET = r":\d\d(\.\d*)?(Z|[-+][\d:]+)\s*$"
 # So many of a chunk's texts are looked at to tell whether most spell numbers or times.
 SAMPLE = 100
 
@@ -85,8 +94,9 @@ def _of_type(a: pa.Array) -> Iterator[tuple[str, bool]]:
             yield "float64", True
     elif types.is_date(t) or types.is_timestamp(t):
         yield ZONE, not getattr(t, "tz", None)
-        if types.is_date(t):
-            yield DAY, False
+        yield DAY if types.is_date(t) else t.unit, False
+        if types.is_timestamp(t) and not t.tz:
+            yield OFFSET, False
 
 
 def _mostly(text: pa.Array, pattern: str) -> bool:
@@ -96,11 +106,10 @@ def _mostly(text: pa.Array, pattern: str) -> bool:
 
 
 def _of_spelled_times(text: pa.Array) -> Iterator[str]:
-    """Yields what a cast to a date or to a zoned time would do to some of them."""
+    """Yields what a cast to a date or a timestamp would do to some of them."""
     times = text.filter(pc.match_substring_regex(text, SPELLS_A_DAY))
-    if pc.any(pc.match_substring_regex(times, HAS_A_TIME)).as_py():
-        yield DAY
-    if not pc.all(pc.match_substring_regex(times, HAS_A_ZONE)).as_py():
+    yield from (change for change, pattern in CHANGES_TEXT.items() if pc.any(pc.match_substring_regex(times, pattern)).as_py())
+    if not pc.all(pc.match_substring_regex(times, STATES_ITS_OFFSET)).as_py():
         yield ZONE
 
 
