@@ -101,9 +101,9 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	notResumed := err
 	o := &Owner{Store: s, Claim: Claim{Number: lastClaim(c.objects) + 1, Job: newJob(), Command: hashOf(sub.Spec), Ranks: sub.Ranks, Spares: sub.Spares, Overwrite: sub.Overwrite}}
 	if !sub.Given.IsZero() {
-		o.Given, o.Clock = sub.Given.UnixNano(), thisClock()
+		o.Given = sub.Given.UnixNano()
 	}
-	o.Founder = o.Job
+	o.Clock, o.Founder = thisClock(), o.Job
 	if owner != nil && owner.Number == o.Number-1 {
 		o.Founder = cmp.Or(owner.Founder, o.Job)
 	}

@@ -92,17 +92,17 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 		heldUp.since = time.Time{} // All that is in another directory has come since, whatever its times.
 	}
 	later, err := f.replaces.hasWorkOf(ctx, heldUp, f.moved)
+	var rival *Owner
 	if !later && err == nil {
-		var rival *Owner
-		if rival, err = f.laterCommand(ctx, earliest.Add(-time.Since(f.given))); rival != nil && rival.Clock != f.Clock {
-			return refusal("another machine began a job in %s within a moment of this command's start, and the store's clock cannot tell which was later: "+
-				"to replace that job's output, run the command again", f.Store.URL(""))
-		}
-		later = rival != nil
+		rival, err = f.laterCommand(ctx, earliest.Add(-time.Since(f.given)))
 	}
-	if later || f.wasMovedIn(period{marked.Add(-age), marked}, same) {
+	switch {
+	case later, f.wasMovedIn(period{marked.Add(-age), marked}, same), rival != nil && rival.Clock == f.Clock:
 		return refusal("another job was run or restored in %s after this command began, %s ago: to replace that too, run the command again",
 			f.Store.URL(""), age.Round(time.Second))
+	case rival != nil:
+		return refusal("another machine began a job in %s within a moment of this command's start, and the store's clock cannot tell which was later: "+
+			"to replace that job's output, run the command again", f.Store.URL(""))
 	}
 	return err
 }
