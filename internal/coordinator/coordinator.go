@@ -157,7 +157,7 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	setStatus(r, err)
 	stopAnnouncing = c.keepAnnouncing(ctx, "tidying")
 	if r.Status == report.Refused {
-		err = giveBack(ctx, d.owner, *r, err)
+		err = giveBack(ctx, d.owner, log, *r, err)
 		setStatus(r, err)
 	}
 	if r.Status != report.Refused {
@@ -186,9 +186,12 @@ func (c *Coordinator) regains(ctx context.Context, o *location.Owner) bool {
 }
 
 // giveBack returns a job's refusal once its report is stored, by which later commands pass over it. Otherwise the job has failed.
-func giveBack(ctx context.Context, o *location.Owner, r report.Report, refused error) error {
+func giveBack(ctx context.Context, o *location.Owner, log *joblog.History, r report.Report, refused error) error {
 	_, err := watchdog.Run(ctx, "storing the report", tidyTimeout, func(ctx context.Context) (any, error) {
-		return nil, o.WriteReport(ctx, &r)
+		if err := o.WriteReport(ctx, &r); err != nil {
+			return nil, err
+		}
+		return nil, o.MakeWayForEarlierRelease(ctx, log)
 	})
 	if err != nil {
 		return fmt.Errorf("%s; the job keeps its output location, so another needs --overwrite (%s)", refused.Error(), err.Error())

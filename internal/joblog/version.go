@@ -27,6 +27,9 @@ func (h *History) Resumable() bool {
 	return !slices.ContainsFunc(h.Entries, func(e Entry) bool { return e.foreign })
 }
 
+// PredatesFormat reports whether a release began the job that cannot read this one's logs.
+func (h *History) PredatesFormat() bool { return len(h.Entries) > 0 && h.Entries[0].Format < version }
+
 // versionError is a sound entry of another version.
 type versionError int
 

@@ -81,6 +81,36 @@ func (o *Owner) refused(ctx context.Context) (bool, error) {
 	return log.Epoch == r.Epoch && !log.EverSaved(), err
 }
 
+// MakeWayForEarlierRelease is for a job whose refusal is stored. A release that cannot read its log could not pass over it,
+// and so never finish its own job. Then all but the claim is removed, which every release passes over.
+func (o *Owner) MakeWayForEarlierRelease(ctx context.Context, log *joblog.History) error {
+	earlier, err := o.standing(ctx)
+	if err != nil || earlier == o {
+		return unlessUnusable(unlessNotFound(err))
+	}
+	if its, err := earlier.ReadLog(ctx); !its.PredatesFormat() {
+		return unlessUnusable(err)
+	}
+	own, err := o.Store.List(ctx, joblog.JobPrefix(o.Job))
+	if err != nil {
+		return err
+	}
+	return o.Store.WithFence(ctx, func(ctx context.Context) error {
+		// Its command may have been run again at the moment of its refusal.
+		if err := joblog.Find(ctx, o.Store, o.Job, log.Next()); !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+		return o.Store.Remove(ctx, append(keysOf(own), inUseKey(o.Job)))
+	})
+}
+
+func unlessUnusable(err error) error {
+	if isUnusable(err) || errors.Is(err, errDamaged) {
+		return nil
+	}
+	return err
+}
+
 // hasLeftAnything reports whether the location has more of the job than its claim.
 func (o *Owner) hasLeftAnything(ctx context.Context) (bool, error) {
 	if _, err := o.Store.Get(ctx, inUseKey(o.Job)); !errors.Is(err, store.ErrNotFound) {

@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
 	"lockstep/internal/proto/wire"
+	"lockstep/internal/report"
 	"lockstep/store"
 )
 
@@ -182,6 +183,25 @@ func TestAnEarlierReleasesRoundsOutlastHarmToItsClaim(t *testing.T) {
 			if _, err := location.Submit(ctx, s, submission("job", overwrite)); (err == nil) != overwrite {
 				t.Errorf("%s: with overwrite %v, the command gets %v", name, overwrite, err)
 			}
+		}
+	}
+}
+
+func TestARefusedJobLeavesNoLogThatTheReleaseBeforeItCannotRead(t *testing.T) {
+	for format, leavesLog := range map[int]bool{6: false, 7: true} {
+		ctx, s := t.Context(), openDirectory(t, t.TempDir())
+		body := fmt.Appendf(nil, `{"version":%d,"revision":2,"number":1,"job":"1","takeover":{"ranks":1},"next":{}}`, format)
+		noError(t, s.Put(ctx, joblog.Key(1, 1), fmt.Appendf(nil, `{"hash":%q,"entry":%s}`, store.Hash(body), body)),
+			s.Put(ctx, "_lockstep/claims/00000001.json", []byte(`{"number":1,"job":"0000000000000001"}`)))
+		found, err := location.Submit(ctx, s, submission("refused", true))
+		noError(t, err)
+		e := found.Log.AsNext(joblog.Entry{Takeover: &joblog.Takeover{}, Next: &joblog.Plan{}})
+		noError(t, found.Begin(ctx, noPlan), found.Append(ctx, e), found.Log.Apply(e),
+			found.WriteReport(ctx, &report.Report{Status: report.Refused, Epoch: 1}), found.MakeWayForEarlierRelease(ctx, found.Log))
+		left, _ := s.List(ctx, "")
+		isLeft := slices.ContainsFunc(left, func(o store.Object) bool { return strings.Contains(o.Key, found.Job.String()) })
+		if isLeft != leavesLog || joblog.Find(ctx, s, 1, 1) != nil {
+			t.Errorf("over a job of format %d, the location has %v", format, left)
 		}
 	}
 }
