@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"lockstep/internal/proto/control"
@@ -44,7 +45,7 @@ type rankState struct {
 	lastDeath string
 	// diedYoung says that its last worker was lost before its deadline.
 	diedYoung bool
-	faultAt   time.Duration // when it last could not work
+	faults    faults
 	// cutOffFor counts the coordinator's polls that the store has answered while its workers, which may not live that long, did not reach it.
 	cutOffFor int
 	// patience is zero until the rank has lost a worker for being slow.
@@ -68,7 +69,7 @@ type holder struct {
 	key         []byte
 	conn        Conn
 	leaving     bool
-	// sitsOut says that it was leaving before the open attempt began, and so has no part in it.
+	// sitsOut says that it has no part in the open attempt: it was leaving before that began, or has ended without beginning it.
 	sitsOut bool
 	// uncounted says that it was adopted, and has yet to say what it has used.
 	uncounted bool
@@ -129,9 +130,12 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 		if !m.holdBack(c, hello, caller) {
 			refusal = m.redeemTicket(hello.Peer, worker)
 		}
+	case !caller.Certified:
+		m.learnMemory(hello)
+		refusal = m.answerAgain(worker)
 	case m.isRank(hello.Rank):
 		m.learnMemory(hello)
-		refusal = m.readmit(hello, worker, caller.Certified)
+		refusal = m.readmit(hello, worker)
 	default:
 		refusal = ticketSpent
 	}
@@ -200,16 +204,33 @@ func (m *Machine) redeemTicket(ticket wire.Peer, worker holder) (refusal string)
 	return ""
 }
 
+// answerAgain takes the new connection of a worker that has not had the answer to its first hello, or says why not.
+// It is known by its key, since it may have been given another rank than its ticket names, or none.
+func (m *Machine) answerAgain(worker holder) (refusal string) {
+	if r := slices.IndexFunc(m.ranks, func(s rankState) bool { return s.incarnation != 0 && bytes.Equal(s.key, worker.key) }); r >= 0 {
+		m.hangUp(&m.ranks[r])
+		m.welcome(wire.Rank(r), worker.conn)
+		return ""
+	}
+	i := slices.IndexFunc(m.spares.waiting, func(spare holder) bool { return bytes.Equal(spare.key, worker.key) })
+	if i < 0 {
+		return ticketSpent
+	}
+	spare := &m.spares.waiting[i]
+	m.do(Hangup{spare.conn})
+	spare.conn = worker.conn
+	m.sendTo(spare, control.Down{Wait: true})
+	return ""
+}
+
 // readmit takes back a worker that has had a rank, from this coordinator or an earlier one, or says why not.
-func (m *Machine) readmit(hello control.Hello, worker holder, certified bool) (refusal string) {
+func (m *Machine) readmit(hello control.Hello, worker holder) (refusal string) {
 	claim := hello.Peer
 	r, s := claim.Rank, &m.ranks[claim.Rank]
 	switch {
 	case claim.Incarnation == s.incarnation && bytes.Equal(s.key, worker.key):
 		m.hangUp(s)
 		m.welcome(r, worker.conn)
-	case !certified:
-		return ticketSpent
 	case claim.Incarnation < s.floor || claim.Incarnation <= s.incarnation:
 		return "it has been replaced"
 	case m.log.Attempt.Before(hello.Attempt), hello.Opener != "" && hello.Opener != m.log.OpenerOf(hello.Attempt):
@@ -396,6 +417,23 @@ func (m *Machine) Closed(c Conn, orderly bool) {
 	}
 }
 
+// onLeft handles a worker's word that it ends, and why. That is no crash.
+func (m *Machine) onLeft(c Conn, begun wire.Attempt, why string) {
+	r, ok := m.conns[c]
+	if !ok {
+		m.Closed(c, true)
+		return
+	}
+	s := &m.ranks[r]
+	m.hangUp(s)
+	s.sitsOut = s.sitsOut || begun.Before(m.log.Attempt)
+	if m.isAged(&s.holder) {
+		m.replace(r, hungUp)
+	} else {
+		m.replace(r, hungUp+": "+why)
+	}
+}
+
 // vacate takes a rank from its holder, if it has one.
 func (m *Machine) vacate(r wire.Rank, reason string) {
 	s := &m.ranks[r]
@@ -415,27 +453,36 @@ func (m *Machine) vacate(r wire.Rank, reason string) {
 	m.detector.Forget(r)
 }
 
-// evict replaces a rank's holder.
+// evict replaces a rank's holder, and asks whether that has crashed.
 func (m *Machine) evict(r wire.Rank, reason string) {
+	if s := &m.ranks[r]; m.phase != over && s.active() {
+		// A worker that has given a paused coordinator up may have reset its connection, and a write can make that look like a close.
+		unexplained := reason == hungUp && !m.isAged(&s.holder) && !m.pauses.endedLately(m.now)
+		m.do(AskCrash{wire.Peer{Rank: r, Incarnation: s.incarnation}, unexplained})
+	}
+	m.replace(r, reason)
+}
+
+// replace gets a rank a new worker in place of its holder.
+func (m *Machine) replace(r wire.Rank, reason string) {
 	s := &m.ranks[r]
 	if m.phase == over || s.incarnation == 0 {
 		return
 	}
-	planned, aged := s.leaving, m.now > s.deadline-time.Second
+	planned, aged, worked := s.leaving, m.isAged(&s.holder), m.now-max(s.arrivedAt, m.opened)
 	if planned {
 		reason = handingOver
 	} else if aged {
 		reason += " at the end of its lifetime"
 	}
-	worker := wire.Peer{Rank: r, Incarnation: s.incarnation}
 	m.vacate(r, reason)
 	if !planned {
-		m.do(AskCrash{worker, reason == hungUp})
 		m.noteIncident(report.Death, r, reason)
 		s.absent, s.deaths, s.lastDeath, m.setbacks.hadDeath = true, s.deaths+1, reason, true
 	}
 	if s.diedYoung = !planned && !aged; s.diedYoung {
-		s.cutOffFor, s.faultAt = 0, m.now
+		s.cutOffFor = 0
+		s.faults.note(m.now, worked)
 	}
 	redoes := m.phase == running && m.lossCostsRound()
 	// Workers of different ages would each end an attempt in turn, and none would show that the round is too long.
