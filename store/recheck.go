@@ -38,7 +38,7 @@ func BeforeListing(ctx context.Context) context.Context { return backend.BeforeL
 
 // WithOtherPublishers returns a context for uploads that another process may have begun to publish. S3 can take minutes for that,
 // and call an upload gone meanwhile, so Publish and Discard then look further. until is when the other is known to have
-// been at it last, or zero. On Amazon's S3, no upload counts as gone for some minutes after that.
+// been at it last, or zero. No upload counts as gone for some minutes after that, except on servers that are known to hide none.
 func WithOtherPublishers(ctx context.Context, until time.Time) context.Context {
 	return backend.WithOtherPublishers(ctx, until)
 }

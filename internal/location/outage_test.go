@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/location"
@@ -194,5 +195,26 @@ func TestALogWhoseOnlyEntryIsLostIsNoEmptiedLocation(t *testing.T) {
 			w.Error(err)
 		}
 		w.empty()
+	})
+}
+
+// unanswering gives up so many uploads of _SUCCESS, as a bucket does that may not send a part twice.
+type unanswering struct {
+	store.Store
+	left *int
+}
+
+func (s unanswering) Stage(ctx context.Context, key string) (store.Upload, error) {
+	if key == location.SuccessKey && *s.left > 0 {
+		*s.left--
+		return nil, errors.Join(store.ErrSilent, store.ErrNotFound)
+	}
+	return s.Store.Stage(ctx, key)
+}
+
+func TestUploadsOfSuccessThatGoUnansweredAreWaitedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newBucket()
+		requireOutputOf(t, s, finishIn(t, unanswering{s, new(20)}, "job", false))
 	})
 }

@@ -29,9 +29,7 @@ const Publishers = 512
 // of the job's coordinators may do so at any time. If a file is gone or damaged,
 // the error wraps a control.Failure that asks for a rollback.
 func (o *Owner) Publish(ctx context.Context, log *joblog.History) error {
-	if inheritsCommit(log) {
-		ctx = store.WithOtherPublishers(ctx, time.Now())
-	} else if log.Epoch > 1 {
+	if log.Epoch > 1 {
 		ctx = store.WithOtherPublishers(ctx, time.Time{})
 	}
 	if store.IsDirectory(o.Store) { // A remover whose fence is open could put files back after this one has looked.
@@ -130,12 +128,25 @@ func inheritsCommit(log *joblog.History) bool {
 // mostStagings bounds the tries at an upload of the coordinator's own that the store keeps losing.
 const mostStagings = 4
 
+// mostUnanswered bounds those that are given up because a part had no answer. They are a second apart, and last as long as a request's tries.
+const mostUnanswered = 60
+
 // stage stages value as JSON, and does so again if the upload is lost meanwhile. If a later
 // job or coordinator has destroyed it, the check that precedes all publishing will show that.
 func (o *Owner) stage(ctx context.Context, key string, value any) (staged store.Staged, err error) {
-	for range mostStagings {
-		if staged, err = o.stageOnce(ctx, key, value); !errors.Is(err, store.ErrNotFound) {
-			break
+	for losses, silences := 0, 0; losses < mostStagings && silences < mostUnanswered; {
+		switch staged, err = o.stageOnce(ctx, key, value); {
+		case !errors.Is(err, store.ErrNotFound):
+			return staged, err
+		case !errors.Is(err, store.ErrSilent):
+			losses++
+			continue
+		}
+		silences++
+		select {
+		case <-ctx.Done():
+			return staged, err
+		case <-time.After(time.Second):
 		}
 	}
 	return staged, err
@@ -166,6 +177,8 @@ func (o *Owner) publishFiles(ctx context.Context, log *joblog.History, success f
 	// checkExact lists them. But an earlier coordinator may have published some, and an earlier output is removed before that listing.
 	if log.Epoch == 1 && !o.Overwrite {
 		publishing = store.BeforeListing(ctx)
+	} else if inheritsCommit(log) {
+		publishing = store.WithOtherPublishers(ctx, time.Now())
 	}
 	publish := func() error { return o.tryEach(publishing, files, o.Store.Publish) }
 	var uploads []store.Staged

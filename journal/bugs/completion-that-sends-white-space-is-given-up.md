@@ -13,7 +13,9 @@ A slow completion was cut off and its file made again, and the first then landed
 | White space in the reply | The try gets no hedge, and only 30 s of silence end it |
 | A try of this process ended without the store's answer | The upload is not gone for five minutes |
 | An earlier coordinator or job may have been publishing | The upload is not gone while the store lists it. After six minutes the job fails, and can be resumed |
-| The same on Amazon's S3, for a commit that was taken over | It is not gone for five minutes, since Amazon does not say whether it lists such an upload |
+| The same for a commit that was taken over, on any server but MinIO, versitygw and LocalStack | It is not gone for five minutes, since no server says whether it lists such an upload |
+
+**A first fix** waited so only on Amazon's own endpoint. An independent test of it hid the upload from another server's listing, and had its rows twice again.
 
 **Not chosen.**
 
@@ -26,6 +28,6 @@ A slow completion was cut off and its file made again, and the first then landed
 
 **What it rests on.** A completion that shows no sign for over five minutes, and is in no listing, can still land. Amazon states no bound.
 
-**Cost.** No request in a run without faults. On Amazon's S3, a resumed commit whose uploads have really gone waits five minutes before it makes them again.
+**Cost.** No request in a run without faults. On such a server, a resumed commit whose uploads have really gone waits five minutes before it makes them again.
 
 **Tests.** `TestACompletionThatSendsWhiteSpaceIsNeitherHedgedNorCutOff`, `TestAnUploadIsNotGoneWhileATryThatWasGivenUpMayComplete` and `TestAnotherProcesssCompletionIsWaitedFor` in `store/internal/s3store`.

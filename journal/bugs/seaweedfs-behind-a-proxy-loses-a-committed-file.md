@@ -6,9 +6,11 @@ Behind a proxy that replaces the `Server` header, a job passed its recheck, and 
 
 **Cause.** [The earlier fix](seaweedfs-lost-files-at-a-vacuum.md) took every server for safe unless it called itself SeaweedFS. It also took any 503 for the store's refusal of a part, though a proxy sends that after it has passed the part on.
 
-**Fix.** A part is sent twice only to servers that are known to replace it: Amazon's S3, MinIO, versitygw and LocalStack. MinIO usually runs behind nginx, so it is also known by the form of its upload ids. A 503 is a refusal only if it is the store's own. On other servers no completion is hedged either, since a proxy may repeat a part by itself.
+**Fix.** A part is sent twice only to servers that are known to replace it: Amazon's S3, MinIO, versitygw and LocalStack. MinIO usually runs behind nginx, so it is also known by the form of its upload ids. A 500 or a 503 is a refusal only if it is the store's own. A server that calls itself SeaweedFS is not believed on a 500 either. On other servers no completion is hedged either, since a proxy may repeat a part by itself.
 
 **A try that failed.** We first marked such uploads as having a late part after their first part, which refused every second part. A test of rechecks caught it.
+
+**A second** took every 500 for a part that may land. An independent test of the fix then failed jobs on an unknown server with four such replies for `_SUCCESS`, or three for a checkpoint. Now the store's own 500 ends the try, and those two uploads, whose bytes are at hand, are begun again for as long as a request would be tried (`TestAnUnknownServersFailuresDoNotFailAWrite`, `TestUploadsOfSuccessThatGoUnansweredAreWaitedOut`).
 
 **Not chosen.** To take a failed copy in the recheck for damage. No upload with two copies of a part is published there any more. To know versitygw by its ids too: they are plain UUIDs, which any server may have.
 

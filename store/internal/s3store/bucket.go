@@ -51,6 +51,7 @@ type Bucket struct {
 	givenUp         sync.Map        // when a try at completing an upload last ended without its answer, by id
 
 	isAmazons   bool                // which checks its disks, so that what is published needs no recheck
+	isTried     atomic.Bool         // see the function
 	published   sync.Map            // has the ids of the uploads that Publish was given before a listing
 	readingBack *semaphore.Weighted // of bytes
 	scratchMu   sync.Mutex
@@ -98,11 +99,12 @@ func Server(ctx context.Context) string {
 }
 
 func newBucket(client *request.Client, api *s3.Client, name, root string) *Bucket {
-	api = s3.New(api.Options(), accessTo(client, name), func(o *s3.Options) { o.HTTPClient = withoutPages{o.HTTPClient} })
-	return &Bucket{
-		client: client, api: api, name: name, root: root,
+	b := &Bucket{
+		client: client, name: name, root: root,
 		isAmazons: isAmazons(api.Options().BaseEndpoint), readingBack: semaphore.NewWeighted(backend.ReadBackMemory),
 	}
+	b.api = s3.New(api.Options(), accessTo(client, name), func(o *s3.Options) { o.HTTPClient = withoutPages{noticingServer{o.HTTPClient, &b.isTried}} })
+	return b
 }
 
 // withoutPages keeps a gateway's own page, sent with a 2xx, from being taken for the store's word that a request was carried out.

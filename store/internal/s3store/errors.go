@@ -164,7 +164,7 @@ func only(meaning error) func(error) error {
 }
 
 // mayHaveActed reports whether the store may carry out, or have carried out, a request that has ended with an error of the SDK.
-// It has not if it was never reached, or has refused. A bare 503 may be a proxy's, which has given up on a store that goes on.
+// It has not if it was never reached, or has itself answered. A bare 503 may be a proxy's, which has given up on a store that goes on.
 func mayHaveActed(err error) bool {
 	if dialing, ok := errors.AsType[*net.OpError](err); err == nil || ok && dialing.Op == "dial" || awserror.LacksCredentials(err) {
 		return false
@@ -174,7 +174,7 @@ func mayHaveActed(err error) bool {
 		return true
 	}
 	switch status := reply.HTTPStatusCode(); {
-	case status == http.StatusServiceUnavailable:
+	case status == http.StatusServiceUnavailable, status == http.StatusInternalServerError:
 		return !isStoresError(err)
 	case status == http.StatusRequestTimeout, http.StatusText(status) == "":
 		return true

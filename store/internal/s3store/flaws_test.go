@@ -48,6 +48,7 @@ func TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready(t *testing.T) {
 		"silent":            {time.Hour, http.StatusOK, "", 1, false},
 		"a gateway gave up": {0, http.StatusGatewayTimeout, "", 1, false},
 		"a proxy's 503":     {0, http.StatusServiceUnavailable, "", 1, false},
+		"a proxy's 500":     {0, http.StatusInternalServerError, "", 1, false},
 		"throttled":         {0, http.StatusServiceUnavailable, "SlowDown", 2, true},
 	} {
 		for _, server := range []string{"SeaweedFS 30GB 4.53", "nginx", ""} {
@@ -108,6 +109,32 @@ func TestLocalStackHoldsOnlyTheOutputOfTests(t *testing.T) {
 			})
 			if err := CheckCreateOnce(t.Context(), b, "probe"); !errors.Is(err, want) {
 				t.Errorf("with the variable at %q, the verdict is %v", setting, err)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestAnUnknownServersFailuresDoNotFailAWrite(t *testing.T) {
+	// Its own answer to a part ends that try. After a gateway's, a Put has the bytes for another upload.
+	for _, c := range []struct {
+		status        int
+		code          string
+		wantedUploads int64
+	}{{500, "InternalError", 1}, {502, "", 4}} {
+		synctest.Test(t, func(t *testing.T) {
+			var uploads, failures atomic.Int64
+			b := serverWith("Server", "Ceph", func(r *http.Request, reply *http.Response) error {
+				if r.URL.Query().Has("uploads") {
+					uploads.Add(1)
+				} else if r.URL.Query().Has("partNumber") && failures.Add(1) <= 3 {
+					failure, _ := errorOf(c.status, c.code)
+					*reply = *failure
+				}
+				return nil
+			})
+			if err := b.putInParts(t.Context(), "new", [][]byte{someRows}); err != nil || uploads.Load() != c.wantedUploads {
+				t.Errorf("after three of status %d, it has taken %d uploads: %v", c.status, uploads.Load(), err)
 			}
 			time.Sleep(time.Minute)
 		})

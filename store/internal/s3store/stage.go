@@ -3,10 +3,8 @@ package s3store
 import (
 	"context"
 	"crypto/rand"
-	"encoding/base64"
+	"errors"
 	"fmt"
-	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,8 +13,6 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go/middleware"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/store/contract"
@@ -66,41 +62,6 @@ type creation struct {
 	flaws
 }
 
-// flaws are the ways in which a server may lose an object if two completions of its upload overlap.
-// That cannot be ruled out, since a coordinator may follow one whose request is still running.
-type flaws struct {
-	// LocalStack begins each completion by emptying the object.
-	emptiesObjects bool
-	// SeaweedFS keeps every copy of a part, and a completion deletes all but the newest that it sees. If a copy lands
-	// between the two, the second deletes what the first publishes. Any server that we do not know may be that one.
-	keepsCopies bool
-}
-
-// replaceParts are the names, in the Server header, of those that are known to replace a part which is sent twice.
-var replaceParts = []string{"amazons3", "minio", "versitygw"}
-
-// isMinIOs knows its uploads behind a proxy too, which is how it is usually run. Their ids encode two UUIDs with a dot between them.
-func isMinIOs(id string) bool {
-	text, err := base64.RawURLEncoding.DecodeString(id)
-	deployment, rest, _ := strings.Cut(string(text), ".")
-	upload, _, _ := strings.Cut(rest, "x")
-	return err == nil && contract.IsUUID(deployment) && contract.IsUUID(upload)
-}
-
-// errPartUnanswered has the file written anew, as another upload.
-var errPartUnanswered = fmt.Errorf("%w, and this server may lose a part that is sent twice, so %w", contract.ErrSilent, backend.ErrStagedGone)
-
-func (b *Bucket) flawsOf(id string, answer middleware.Metadata) flaws {
-	var header http.Header
-	if reply, ok := awsmiddleware.GetRawResponse(answer).(*smithyhttp.Response); ok {
-		header = reply.Header
-	}
-	isLocalStack, name := header.Get("X-Localstack") != "", strings.ToLower(header.Get("Server"))
-	isKnown := b.isAmazons || isLocalStack || isMinIOs(id) ||
-		slices.ContainsFunc(replaceParts, func(known string) bool { return strings.HasPrefix(name, known) })
-	return flaws{emptiesObjects: isLocalStack, keepsCopies: !isKnown}
-}
-
 func (m *multipart) create(ctx context.Context, _ *request.Watch) (creation, error) {
 	b := m.bucket
 	out, err := b.api.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
@@ -116,7 +77,7 @@ func (m *multipart) create(ctx context.Context, _ *request.Watch) (creation, err
 		return creation{}, errNoAnswer
 	}
 	at, _ := awsmiddleware.GetServerTime(out.ResultMetadata)
-	return creation{*out.UploadId, at, b.flawsOf(*out.UploadId, out.ResultMetadata)}, nil
+	return creation{*out.UploadId, at, b.flawsOf(headerOf(out.ResultMetadata), *out.UploadId)}, nil
 }
 
 // abortTwin removes the second upload that a losing try of create makes.
@@ -157,7 +118,7 @@ func (m *multipart) Write(ctx context.Context, p backend.Part) error {
 		out, err := b.api.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, PartNumber: number, Body: request.Body(w, p.Data), ChecksumCRC32: sum,
 		}, unsigned)
-		if mayHaveActed(err) && w.Progress().Bytes >= request.TotalSize(p.Data) {
+		if (mayHaveActed(err) || m.failsEarly && errors.Is(classify(err), errInternal)) && w.Progress().Bytes >= request.TotalSize(p.Data) {
 			m.hasLatePart.Store(true)
 		}
 		return out, err
@@ -270,9 +231,23 @@ func (b *Bucket) resume(s contract.Staged) (*multipart, error) {
 	return m, nil
 }
 
-// putInParts sends the parts of a large object side by side, straight from the
-// caller's memory.
+// putInParts begins again if a part cannot be sent again, for as long as a request is tried.
 func (b *Bucket) putInParts(ctx context.Context, key string, parts [][]byte) error {
+	for waited := time.Duration(0); ; {
+		began := time.Now()
+		err := b.uploadWhole(ctx, key, parts)
+		if !errors.Is(err, errPartUnanswered) || waited > b.client.Patience(ctx, err) {
+			return err
+		}
+		if err := request.Sleep(ctx, request.LongestPause); err != nil {
+			return err
+		}
+		waited += time.Since(began)
+	}
+}
+
+// uploadWhole sends the parts of a large object side by side, straight from the caller's memory.
+func (b *Bucket) uploadWhole(ctx context.Context, key string, parts [][]byte) error {
 	m, size := b.begin(ctx, key), request.TotalSize(parts)
 	each := b.client.Budget.Load().PartSize
 	sending, sendCtx := errgroup.WithContext(ctx)

@@ -87,8 +87,8 @@ func (m *multipart) mayStillLand(ctx context.Context, refusal error) (bool, erro
 			return false, err
 		}
 	}
-	// Amazon does not say whether it lists an upload that it is completing. One without a mark has just been listed.
-	if m.isUnaccounted() || b.isAmazons && m.mark != "" && time.Since(until) < longestCompletion {
+	// No server says whether it lists an upload that it is completing. One without a mark has just been listed.
+	if m.isUnaccounted() || !b.isTried.Load() && !isMinIOs(m.id) && m.mark != "" && time.Since(until) < longestCompletion {
 		watchdog.Renew(ctx) // This wait has an end of its own.
 		return true, nil
 	}

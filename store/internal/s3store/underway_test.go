@@ -26,6 +26,7 @@ type slowCompletion struct {
 	// first, if not nil, answers the request that has begun it. Otherwise that was another process's.
 	first    func(r *http.Request, body *io.PipeWriter) error
 	isListed bool
+	server   string
 	// others is what it says to other completions.
 	others func() (*http.Response, error)
 	asked  atomic.Int64
@@ -36,6 +37,12 @@ var slowFile = contract.Staged{Key: "file", Size: 4, Hash: "hash", Handle: "id m
 func noSuchUpload() (*http.Response, error) { return errorOf(404, "NoSuchUpload") }
 
 func (s *slowCompletion) Do(r *http.Request) (*http.Response, error) {
+	reply, err := s.answer(r)
+	reply.Header.Set("Server", s.server)
+	return reply, err
+}
+
+func (s *slowCompletion) answer(r *http.Request) (*http.Response, error) {
 	hasLanded := time.Now().After(s.lands)
 	switch {
 	case r.URL.Query().Has("uploads") && s.isListed && !hasLanded:
@@ -119,6 +126,7 @@ func TestAnotherProcesssCompletionIsWaitedFor(t *testing.T) {
 		others   func() (*http.Response, error)
 	}{
 		"that the store lists": {new("http://store"), true, nil},
+		"that a server hides":  {new("http://store"), false, nil},
 		"that Amazon hides":    {nil, false, nil},
 		"that conflicts":       {nil, true, func() (*http.Response, error) { return errorOf(409, "ConditionalRequestConflict") }},
 		"that has the parts":   {nil, true, func() (*http.Response, error) { return errorOf(400, "InvalidPart") }},
@@ -126,6 +134,9 @@ func TestAnotherProcesssCompletionIsWaitedFor(t *testing.T) {
 		for what, call := range calls {
 			synctest.Test(t, func(t *testing.T) {
 				s := &slowCompletion{lands: time.Now().Add(4 * time.Minute), isListed: c.isListed, others: c.others}
+				if c.isListed && c.endpoint != nil {
+					s.server = "MinIO" // so that only the listing holds it back
+				}
 				ctx := backend.WithOtherPublishers(backend.WithRecheck(t.Context(), backend.RecheckNever), time.Now())
 				if err := call(ctx, s.bucket(c.endpoint)); err != nil || time.Now().Before(s.lands) {
 					t.Errorf("%s returns %v, %s before a completion %s lands", what, err, time.Until(s.lands), name)
@@ -138,7 +149,7 @@ func TestAnotherProcesssCompletionIsWaitedFor(t *testing.T) {
 func TestAnUploadThatStaysListedIsNeverCalledGoneAndOneThatIsNotSoonIs(t *testing.T) {
 	for _, isListed := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			s, began := &slowCompletion{lands: time.Now().Add(time.Hour), isListed: isListed}, time.Now()
+			s, began := &slowCompletion{lands: time.Now().Add(time.Hour), isListed: isListed, server: "MinIO"}, time.Now()
 			err := s.bucket(new("http://store")).Publish(backend.WithOtherPublishers(t.Context(), began), slowFile)
 			if took := time.Since(began); err == nil || isLoss(err) == isListed || isListed == (took < time.Minute) {
 				t.Errorf("listed: %t, it returns %v after %s", isListed, err, took)
