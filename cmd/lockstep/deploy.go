@@ -40,9 +40,11 @@ function's runtime to Python. The source itself travels with each job.`,
   lockstep deploy program.py --lambda lockstep-worker --zip s3://code/program-1.zip`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			// The settings of every command may name a function. A line that asks for the template must not replace its code.
-			if len(paths) == 0 && template != "" && isFromVariable(cmd, "lambda") {
-				target.Function = ""
+			// The settings of every command may name a function or a zip. A line that asks for the template must not replace those.
+			for flag, value := range map[string]*string{"lambda": &target.Function, "zip": &target.Zip} {
+				if len(paths) == 0 && template != "" && !isFromVariable(cmd, "template") && isFromVariable(cmd, flag) {
+					*value = ""
+				}
 			}
 			hasCode := target.Function != "" || target.Zip != ""
 			if !hasCode && (template == "" || len(paths) > 0) {

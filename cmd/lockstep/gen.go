@@ -38,9 +38,9 @@ as a new one, since it checks the files that are there. The workloads are:
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			spec.Out = store.Absolute(spec.Out)
+			seed, wasBegun := spec.UnfinishedSeed(cmd.Context())
 			if !cmd.Flags().Changed("seed") {
-				var found bool
-				if spec.Seed, found = spec.UnfinishedSeed(cmd.Context()); !found {
+				if spec.Seed = seed; !wasBegun {
 					spec.Seed = uint64(rand.Uint32())
 				}
 			}
@@ -63,7 +63,8 @@ as a new one, since it checks the files that are there. The workloads are:
 			if errors.As(err, &workload.Taken{}) {
 				err = refusal{err}
 			}
-			if statusOf(err) == report.Refused || err != nil && openedNoRound(job.reported) {
+			// Marks that were there may be those of an equal gen that is running.
+			if !wasBegun && (statusOf(err) == report.Refused || err != nil && openedNoRound(job.reported)) {
 				spec.GiveBack(context.WithoutCancel(cmd.Context()))
 			}
 			if err != nil {

@@ -262,7 +262,7 @@ func TestAReportOnStandardOutputIsAddedToTheLogThere(t *testing.T) {
 func TestACommandWritesNoFileOfItsOwnOverATableOfText(t *testing.T) {
 	t.Chdir(t.TempDir())
 	const row = `{"status":"failed","reason":"late"}` + "\n"
-	files := map[string]string{"days/1.jsonl": `{"k":1}`, "days/2.jsonl": row + row, "calls.txt": "k;v\n1;2\n", "one.json": row}
+	files := map[string]string{"days/1.jsonl": `{"k":1,"status":"failed"}`, "days/2.jsonl": row + row, "calls.txt": "k;v\n1;2\n", "one.json": row}
 	_ = os.Mkdir("days", 0o777)
 	for name, text := range files {
 		if err := os.WriteFile(name, []byte(text), 0o666); err != nil {
@@ -302,7 +302,8 @@ func TestADeploymentChangesOnlyWhatItsLineAsksFor(t *testing.T) {
 		t.Errorf("a deployment of nothing ended with %v, and wrote %d bytes", err, len(template))
 	}
 	t.Setenv("LOCKSTEP_LAMBDA", "live")
-	if template, err := deploy(); err != nil || len(template) == 0 {
+	t.Setenv("LOCKSTEP_ZIP", "live.zip")
+	if template, err := deploy(); err != nil || len(template) == 0 || hasText("live.zip") {
 		t.Errorf("it ended with %v, and wrote %d bytes", err, len(template))
 	}
 }
@@ -323,6 +324,11 @@ func TestAGenThatFailsWhileItWritesKeepsItsMarks(t *testing.T) {
 		t.Errorf("it ended with %v, or has given its place back", err)
 	}
 	interrupt()
+	root = rootCommand()
+	root.SetArgs([]string{"gen", "--out", out, "--variants", "1000000000", "--samples", "1000000000", "--file-rows", "1000000000", "--workers", "1", "--memory", "1MiB"})
+	if err := root.ExecuteContext(t.Context()); statusOf(err) != report.Refused || !hasText(out+"/variants/_generating/unfinished") {
+		t.Errorf("an equal gen ended with %v, or has given the other's place back", err)
+	}
 }
 
 func TestStatusDoesNotSayNoJobIfItCannotLook(t *testing.T) {

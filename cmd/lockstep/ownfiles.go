@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -129,19 +130,21 @@ func isWrittenBy(flag, file string) bool {
 	if flag == "--html" {
 		return htmlStart().MatchReader(bufio.NewReader(f))
 	}
-	var first struct {
-		Status             report.Status
-		Event, Incarnation json.RawMessage
-	}
+	var first map[string]json.RawMessage
 	values := json.NewDecoder(f)
 	err = values.Decode(&first) // Anything else leaves it empty.
 	switch {
 	case flag != "--report":
-		return flag == "--events" && first.Event != nil && first.Incarnation != nil
+		return flag == "--events" && first["event"] != nil && first["incarnation"] != nil
 	case err != nil:
 		_, err := f.Seek(0, io.SeekStart)
 		return err == nil && cutReport().MatchReader(bufio.NewReader(f))
 	}
-	// Rows of JSON may have a status too.
-	return slices.Contains([]report.Status{report.Succeeded, report.Failed, report.Refused}, first.Status) && !values.More()
+	// Rows of JSON may have a status too. A report of any release has ranks, and an excerpt of one has no other names than ours.
+	text, _ := json.Marshal(first) // It was read from JSON.
+	strict := json.NewDecoder(bytes.NewReader(text))
+	strict.DisallowUnknownFields()
+	var r report.Report
+	isOurs := strict.Decode(&r) == nil || first["ranks"] != nil
+	return isOurs && slices.Contains([]report.Status{report.Succeeded, report.Failed, report.Refused}, r.Status) && !values.More()
 }

@@ -1,12 +1,11 @@
 package joblog
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
-	"path"
 	"strings"
 
+	"lockstep/internal/lazy"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
 	"lockstep/store"
@@ -53,25 +52,26 @@ func (h *History) RunID() string {
 	return h.Entries[0].Takeover.RunID
 }
 
-// digest leaves out the release, and where tables from the submitter's memory were put. Their names say what they hold.
+// stagedInArgs matches the URL of a file below StagedTables, as an element of a JSON list.
+var stagedInArgs = lazy.Compile(`,?"(?:[^"\\]|\\.)*/` + StagedTables + `[^"]*"`)
+
+// digest leaves out the release, and the tables from the submitter's memory: only that knows whether they are the same.
 func (h *History) digest() string {
 	if len(h.Entries) == 0 {
 		return ""
 	}
-	text := fmt.Appendf(nil, "%q %s\n", h.Leader.Program, h.Leader.Args)
-	var staged string
+	args, inputs, hasStaged := h.Leader.Args, []byte{}, false
 	for _, in := range h.Entries[0].Inputs {
-		if location, _, found := strings.Cut(in.Name, "/"+StagedTables); found {
-			staged = path.Base(location) + "/" + StagedTables
-		}
-		if in.Name != ProgramInput {
-			text = append(append(text, in.Name...), "\x00"+in.Version+"\x00"...)
+		if strings.Contains(in.Name, "/"+StagedTables) {
+			hasStaged = true
+		} else if in.Name != ProgramInput {
+			inputs = append(append(inputs, in.Name...), "\x00"+in.Version+"\x00"...)
 		}
 	}
-	if staged != "" {
-		text = bytes.ReplaceAll(text, []byte(staged), nil)
+	if hasStaged {
+		args = stagedInArgs().ReplaceAll(args, nil)
 	}
-	return store.Hash(text)
+	return store.Hash(fmt.Appendf(nil, "%q %d ", h.Leader.Program, len(args)), args, inputs)
 }
 
 // Usage returns what the job is last known to have used, apart for the workers that had ended and those that had not.

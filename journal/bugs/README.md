@@ -620,6 +620,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [refused-night-blocks-its-table](refused-night-blocks-its-table.md): A job that was refused after its claim left a folder for which every job on the table around it was refused.
 - [refused-overwrite-deletes-output](refused-overwrite-deletes-output.md): A command with `--overwrite` that was refused had already deleted the earlier output.
 - [refused-overwrite-displaces-a-job](refused-overwrite-displaces-a-job.md): A command with `--overwrite` that was refused for its links cost an unfinished job all its saved rounds.
+- [refused-overwrite-strands-an-earlier-releases-job](refused-overwrite-strands-an-earlier-releases-job.md): After an `--overwrite` had been refused with status 2, no release could finish the unfinished job of 0.1.0 that was in the location.
 - [refused-resume-hides-a-failed-night](refused-resume-hides-a-failed-night.md): If a job had failed before it saved a round, and its resume was refused, the table around it was read without that night, with status 0.
 - [regained-job-gives-way-later](regained-job-gives-way-later.md): A job that had regained its location lost it for good when the next `--overwrite` was refused.
 - [relatives-misreads-its-table](relatives-misreads-its-table.md): The example `relatives` read a DECIMAL kinship of 0.01 as 1, and a NULL as sample 0.
@@ -668,6 +669,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [resumed-copy-of-links-commits-links](resumed-copy-of-links-commits-links.md): A job that was resumed in a copy made by `cp -rs` published symbolic links to the original's staged files, which later went.
 - [retried-append-doubles-its-rows](retried-append-doubles-its-rows.md): A script with no `txn` was killed as its commit landed, and its scheduler's retry appended every row again.
 - [retried-txn-reads-a-stream-twice-and-commits-no-rows](retried-txn-reads-a-stream-twice-and-commits-no-rows.md): A call that ran the command twice read a DuckDB relation over a stream twice, and committed the second, empty reading under its `txn`.
+- [retry-doubles-an-answer-that-has-an-interval](retry-doubles-an-answer-that-has-an-interval.md): A retried append with no `txn` doubled its rows if its input was an `Answer` that it had computed again, and that has a type which Arrow lacks.
 - [rewrite-needs-three-times-the-output](rewrite-needs-three-times-the-output.md): While a Python job's files were rewritten, its location held three times the output, where the documents asked for twice.
 - [rewrite-of-an-output-kills-workers](rewrite-of-an-output-kills-workers.md): A file of categories that had to become plain text was converted all at once, which killed three workers for their memory and failed the job.
 - [rewrite-of-an-output-outlasts-a-life](rewrite-of-an-output-outlasts-a-life.md): The files of all of a Python job's rounds were rewritten in a single round, so a long job failed after its last step and could not be resumed.

@@ -10,6 +10,8 @@ One of two `gen`s that began together exited with 0, and its table also had the 
 
 **Tries that failed.** Refusing any file at that second listing would unmark the tables of an equal `gen` that was quick, so the files are compared. That comparison said nothing for a file of another size, which a test found.
 
+A later test showed a refused `gen` giving back the marks of an equal one that was running. Now only one that found none gives any back.
+
 **Cost.** Two more listings.
 
 **Tests.** `TestOfTwoGensThatFindAPlaceEmptyOnlyOneGetsIt` and `TestAGenDoesNotFinishBesideAnothersFile`.

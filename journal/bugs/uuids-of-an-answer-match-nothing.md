@@ -8,7 +8,7 @@ As the next call's table, an `Answer` had BLOBs for its UUIDs, so a filter or a 
 
 **Fix.** An answer is read with the extension types. `result.dataset()` is not: pyarrow could then no longer filter it by such a column, as an independent test showed, and a job takes a dataset's types from its files anyway. If writing the Arrow schema back would lose any annotation of the file, the `Answer` keeps its Parquet bytes, and the next call gets those.
 
-**Tries that failed.** pandas cannot convert a list of UUIDs of that type, so the frames get text. `Schema.empty_table` fails for one too.
+**Tries that failed.** pandas cannot convert a list of UUIDs of that type, so the frames get text. Spelling each in Python took 13 s for 3 million, so Arrow does it. `Schema.empty_table` fails for one too.
 Keeping the bytes always would be simpler, but they differ between runs of one query, and equal rows are to make the same job.
 
 **Cost.** An answer with such a type is held twice, once compressed.

@@ -11,6 +11,7 @@ import sys
 import termios
 import time
 import unicodedata
+import uuid
 from decimal import Decimal
 from pathlib import Path
 
@@ -282,3 +283,9 @@ def test_an_answer_has_its_types_as_the_next_calls_table(others):
 def test_an_answer_may_have_a_name_that_a_dataset_reserves():
     table = pa.table({"__filename": ["a"], "__fragment_index": [7]})
     assert lockstep.sql("FROM t", tables={"t": table}).arrow().to_pylist() == table.to_pylist()
+
+
+def test_a_frame_spells_uuids_beside_nulls():
+    ids = [None, uuid.UUID(int=7), uuid.UUID(int=2**128 - 1)]
+    answer = lockstep.sql("FROM t", tables={"t": pa.table({"id": pa.array([one and one.bytes for one in ids], pa.uuid())})})
+    assert answer.pl()["id"].to_list() == [one and str(one) for one in ids]

@@ -3,6 +3,7 @@
 import time
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -241,3 +242,23 @@ def test_a_slow_clock_hides_no_rollback_in_icebergs_format_1(monkeypatch):
     lake.restore(before)
     with pytest.raises(lockstep.Refused, match="rolled back"):
         write(lake.load(), OTHER, txn="b")
+
+
+def test_a_retry_is_known_by_the_rows_of_an_answer_with_a_type_that_arrow_lacks():
+    table = Delta().create(ROWS.schema)
+    pq.write_table(pa.table({"k": range(200_000)}), "t.parquet", row_group_size=10_000)
+    duckdb.sql("COPY (SELECT k, INTERVAL 1 DAY AS i FROM 't.parquet') TO 'i.parquet' (ROW_GROUP_SIZE 10000)")
+    first, second = (lockstep.sql("FROM t ORDER BY k", tables={"t": "i.parquet"}, workers=n) for n in (1, 2))
+    write(table, first, "SELECT k FROM t")
+    with pytest.raises(lockstep.Refused):
+        write(table, second, "SELECT k FROM t")
+    write(table, lockstep.sql("FROM t WHERE k = 1", tables={"t": "i.parquet"}), "SELECT k FROM t")
+
+
+def test_a_join_is_known_by_which_side_has_which_rows(lake):
+    one, other = pa.table({"k": [1], "night": ["a"]}), pa.table({"k": [1], "night": ["b"]})
+    how = {"on": "k", "how": "semi", "workers": 1, "no_namespaces": True}
+    lockstep.join(one, other, out=lake.load(), **how)
+    lockstep.join(other, one, out=lake.load(), **how)
+    with pytest.raises(lockstep.Refused, match="still has them"):
+        lockstep.join(one, other, out=lake.load(), **how)

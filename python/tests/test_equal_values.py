@@ -177,7 +177,11 @@ def test_a_time_with_nanoseconds_lies_with_its_text(year):
         ("(DATE '2027-01-01' + i::INT) || 'T00:00:00-05:00'", "DATE '2027-01-01' + i::INT", True),
         ("(DATE '2027-01-01' + i::INT) || ' 00:00:00+09'", "make_timestamp(i)", True),
         ("(DATE '2027-01-01' + i::INT) || ' 00:00:00.25'", "make_timestamp(i)::TIMESTAMP_S", True),
-        ("(DATE '2027-01-01' + i::INT) || ' 00:00:00.25'", "make_timestamp(i)::TIMESTAMP_MS", False),
+        (
+            "(DATE '2027-01-01' + i::INT) || ' 00:00:00.25'",
+            "epoch_ms(86400000 * (20819 + i) + 250)::TIMESTAMP_MS",
+            False,
+        ),
         ("if(i % 10 = 5, i || '.4', 'word ' || i)", "i", False),  # A program may shuffle by a word and then by a count.
     ],
 )
@@ -186,11 +190,12 @@ def test_text_that_spells_values_is_compared_with_a_key_of_another_name(text, va
         import duckdb
         def step(r):
             own = f"FROM range({{r.rank}}, 100, {{r.ranks}}) t(i)"
-            r.shuffle(duckdb.sql("SELECT {text} AS x " + own), by="x")
-            r.shuffle(duckdb.sql("SELECT {value} AS y " + own), by="y")
+            a = r.shuffle(duckdb.sql("SELECT {text} AS x " + own), by="x")
+            b = r.shuffle(duckdb.sql("SELECT {value} AS y " + own), by="y")
+            r.write(duckdb.sql("FROM a JOIN b ON x = y") if {"word" not in text} else a)
         """
     with pytest.raises(lockstep.Failed, match="cast both keys to one type") if fails else contextlib.nullcontext():
-        run(program, workers=3)
+        assert run(program, workers=3).rows == 100
 
 
 def test_a_step_that_has_loaded_duckdb_can_shuffle_by_text_and_then_in_another_group_by_its_whole_part():

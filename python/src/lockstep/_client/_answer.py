@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import binascii
 import html
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
@@ -55,7 +57,7 @@ class Answer:
 
         def as_text(values: pyarrow.Array, _: object) -> pyarrow.Array | None:
             if isinstance(values.type, pyarrow.UuidType):
-                return pyarrow.array([None if one is None else str(one) for one in values.to_pylist()], pyarrow.string())
+                return _spelled(values.storage)
             return values.storage if isinstance(values.type, pyarrow.JsonType) else None
 
         return _layouts.rewrite_table(self._table, as_text)
@@ -90,6 +92,17 @@ class Answer:
         size = f"{self.rows:,} row{'s' * (self.rows != 1)}" + f" ({SHOWN_ROWS} shown)" * (self.rows > SHOWN_ROWS)
         columns = self._table.num_columns
         return f"{size}, {columns:,} columns ({SHOWN_COLUMNS} shown)" if columns > SHOWN_COLUMNS else size
+
+
+def _spelled(uuids: pyarrow.Array) -> pyarrow.Array:
+    import pyarrow
+    import pyarrow.compute as pc
+
+    valid, data = uuids.buffers()
+    digits = [valid, pyarrow.py_buffer(binascii.hexlify(data or b""))]
+    text = pyarrow.Array.from_buffers(pyarrow.binary(32), len(uuids), digits, offset=uuids.offset).cast(pyarrow.binary())
+    groups = (pc.binary_slice(text, *ends) for ends in itertools.pairwise([0, 8, 12, 16, 20, 32]))
+    return pc.binary_join_element_wise(*groups, b"-").cast(pyarrow.string())
 
 
 def _spell(value: pyarrow.Scalar) -> str:

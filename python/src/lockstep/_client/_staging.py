@@ -15,6 +15,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory, TemporaryFile
 from typing import Protocol, TypeVar, runtime_checkable
 
+from lockstep._client._answer import Answer
 from lockstep._errors import Refused
 from lockstep._store import _urls
 
@@ -107,3 +108,15 @@ class Stage:
             raise
         except Exception as error:  # Each library has errors of its own.
             raise Refused(f"the {type(table).__name__} cannot be written as Parquet: {error}") from error
+
+
+def digest(table: InMemory, argument: str) -> str:
+    """Is the same for the same rows. It is given the table's list, whose names say what its files hold."""
+    if isinstance(table, Answer) and table._files:  # Its job's workers have cut those anywhere.
+        import pyarrow as pa
+        import pyarrow.parquet as pq
+
+        rows, file = table.arrow().combine_chunks(), pa.BufferOutputStream()
+        pq.write_table(rows, file)
+        return hashlib.sha256(file.getvalue()).hexdigest()
+    return " ".join(line.rpartition("/")[2] for line in Path(argument[1:]).read_text(errors="replace").splitlines())

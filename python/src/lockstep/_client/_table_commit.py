@@ -22,7 +22,7 @@ from typing import Any
 
 import pyarrow.fs
 
-from lockstep._client import _inputs
+from lockstep._client import _inputs, _staging
 from lockstep._client._overwrite import Reading
 from lockstep._errors import Error, Failed, Refused, unreadable
 from lockstep._formats import _libraries, _output_files
@@ -72,6 +72,7 @@ class Write:
         self.target, self._mode, self._txn = target, mode, txn
         self._reading = Reading(target)
         self._failures: tuple[type[Exception], ...] = (Error, Conflict, *target.errors)
+        self._in_memory: list[str] = []  # what each input holds, if the job's own digest does not say
         self._number = secrets.randbits(63)  # Delta's record is a signed integer.
         self._prefix = self._prefix_of(txn or self._number)
         self._old_prefix = _prefix(target, txn) if txn else self._prefix  # Release 08eb69c1 put the txn's files there.
@@ -81,7 +82,10 @@ class Write:
         return _prefix(self.target, self.target.identity + ("\n" if isinstance(name, str) else "\t") + str(name))
 
     def note_input(self, table: object, argument: Callable[[], str]) -> str:
-        return argument() if self._mode == "append" else self._reading.note(table, argument)
+        listed = argument() if self._mode == "append" else self._reading.note(table, argument)
+        if self._txn is None:
+            self._in_memory.append(_staging.digest(table, listed) if isinstance(table, _staging.InMemory) else "")
+        return listed
 
     def files(self, rows: int) -> list[str]:
         """Returns all the files of the commit, which had so many rows, or raises."""
@@ -127,7 +131,7 @@ class Write:
         try:
             with _described(shape) as into:
                 report, files = self._finish(lambda location: _see_through(job, location, into), used[-1:], fresh, shape)
-            record = self._txn or Call(_hash(f"{report['digest']} {self._mode} {run_id}"), self._number)
+            record = self._txn or Call(_hash(f"{report['digest']} {self._in_memory} {self._mode} {run_id}"), self._number)
             return self._commit(files, shape, record) or report
         except _Vacuumed:
             raise
