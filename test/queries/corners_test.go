@@ -73,11 +73,14 @@ func TestZonedTimesBCAreTruncatedAsInDuckDB(t *testing.T) {
 func TestCornersOfFunctions(t *testing.T) {
 	withTables(t, map[string]string{
 		"t":     "SELECT i AS id, range(i % 2) AS l, ['5%', '5e', '5ex', '5E'][i + 1] AS s FROM range(4) _(i)",
+		"spans": "SELECT INTERVAL 1 DAY AS span",
 		"times": "SELECT unnest([make_timestamp(-9223372036854775807 - 1), '-infinity', '2001-02-03']) AS time",
 	}, func(j judge) {
 		j.answersEach(t, twoRanks, `SELECT s, s ILIKE '5E%' ESCAPE 'E' AS a, s ILIKE '5e%' ESCAPE 'E' AS b, s NOT ILIKE '5EE' ESCAPE 'e' AS c FROM t`)
 		j.answers(t, "SELECT id, list_contains(l, NULL::BIGINT) FROM t", "SELECT id, if(id % 2 = 0, false, NULL) FROM t")
 		j.answers(t, "SELECT id FROM (SELECT id, l, 9 AS x FROM t WHERE id = 1 UNION ALL BY NAME SELECT id, l FROM t) WHERE NOT list_contains(l, x)", "VALUES (1), (0), (2)")
 		j.answers(t, "SELECT count(*) FROM times WHERE time::DATE = DATE '-infinity'", "SELECT 1")
+		j.answers(t, "SELECT epoch_us(to_timestamp(-9223372036854.775808))", "SELECT -9223372036854775808")
+		j.refuses(t, "SELECT typeof(span) FROM spans", "typeof is not supported")
 	})
 }

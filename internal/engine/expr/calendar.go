@@ -75,7 +75,7 @@ func calendarFunctions() []function {
 			forms: formOf(fixed(func(out *vector, args []*vector) {
 				for i := range out.present {
 					micros := math.RoundToEven(args[0].floats()[i] * 1e6)
-					if out.ints[i] = int64(micros); !(math.Abs(micros) < 1<<63) {
+					if out.ints[i] = int64(micros); !(-1<<63 <= micros && micros < 1<<63) {
 						failTime()
 					}
 				}

@@ -62,9 +62,9 @@ func logicFunctions() []function {
 			expand: taking(3, 3, func(b Builder, args []*Expr) (*Expr, error) { return b.Case(args...) }),
 		},
 		{
-			Entry: Entry{Name: "typeof", Usage: "typeof(a)", About: "The name of its type, which cannot be a list, a struct or a map", Meaning: Ignores}, rewritten: true,
+			Entry: Entry{Name: "typeof", Usage: "typeof(a)", About: "The name of its type, which cannot be a list, a struct, a map or `OPAQUE`", Meaning: Ignores}, rewritten: true,
 			bind: taking(1, 1, func(_ *function, args []*Expr) (*Expr, error) {
-				if kind := args[0].Type.Kind; kind == Null || kind.isNested() {
+				if kind := args[0].Type.Kind; kind == Null || kind == Other || kind.isNested() {
 					return nil, nil
 				}
 				return constant(Type{Kind: Varchar}, args[0].Type.String()), nil
