@@ -30,7 +30,7 @@ func TestDrawnSpellingsAreCastAsInDuckDB(t *testing.T) {
 		clock := one("08:15|08:15:|08:|8:5:7|008:15:07|08:15:07|08:15:07|08:15:07.|08:15:07.25|08:15:.5|24:00:00|24:00:01|08:60|08||")
 		rows = append(rows, "("+duck.Quote(one("|| ")+one(day+"|"+day+"|")+clock+one("||||Z|+02| +02|-0230|+02:30:15|+0230:15|+2|+16| UTC| Asia/Tokyo|  UTC|x")+one("||| |  "))+")")
 	}
-	for text := range strings.SplitSeq("epoch|-epoch| inf| inf |infinity |-infinity|infinit|0x2A|0x2A | 0x2A|0x_2A|0x2_A|0b11 |0b1_1|-0x2A| 42 |4_2", "|") {
+	for text := range strings.SplitSeq("epoch|-epoch| inf| inf |infinity |-infinity|infi|0x2A|0x2A | 0x2A|0x_2A|0x2_A|0b11 |0b1_1|-0x2A| 42 |4_2", "|") {
 		rows = append(rows, "("+duck.Quote(text)+")")
 	}
 	withTables(t, map[string]string{"t": "SELECT DISTINCT s FROM (VALUES " + strings.Join(rows, ", ") + ") _(s)"}, func(j judge) {

@@ -170,7 +170,7 @@ func (p *parser) tableFunction(s *source, name token) {
 func (p *parser) quantified(at int, op expr.Op, value *term) *term {
 	all := p.next().key == "all"
 	t := term{kind: subqueryTerm, text: inSubquery, at: at, spelled: string(op)}
-	t.query = parenthesized(p, func() *query { return p.subquery(p.peek().at, func() *query { return p.queryOrList(at) }) })
+	t.query = parenthesized(p, func() *query { return p.subquery(len(p.taken), func() *query { return p.queryOrList(at) }) })
 	if !all {
 		return t.over(value)
 	}

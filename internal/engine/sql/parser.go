@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ type parser struct {
 	lexer   lexer
 	ahead   []token  // those that were looked at and not yet taken
 	tried   []string // the keywords and symbols that would have been taken in place of the next token
+	taken   []byte   // all tokens so far, without spaces and comments, and with words in lower case
 	depth   int
 	lacks   []lack
 	windows map[string]*windowSpec // of the SELECT, by the lower case of their names
@@ -27,6 +29,7 @@ func (p *parser) peekAt(n int) token {
 
 func (p *parser) next() token {
 	t := p.peek()
+	p.taken = append(append(p.taken, 0, byte(t.kind)), cmp.Or(t.key, t.text)...) // No query has a 0.
 	p.ahead, p.tried = slices.Delete(p.ahead, 0, 1), p.tried[:0]
 	return t
 }
@@ -136,16 +139,16 @@ func parenthesized[T any](p *parser, inner func() T) T {
 	return v
 }
 
-// subquery returns the query that parse does, with its text from some offset on.
+// subquery returns the query that parse does, with the tokens from some place in taken on.
 func (p *parser) subquery(from int, parse func() *query) *query {
 	q := parse()
-	q.text = p.lexer.text[from:p.peek().at]
+	q.tokens = p.taken[from:]
 	return q
 }
 
 // enclosedQuery parses a query in an expression, and its parentheses.
 func (p *parser) enclosedQuery() *query {
-	return parenthesized(p, func() *query { return p.subquery(p.peek().at, p.query) })
+	return parenthesized(p, func() *query { return p.subquery(len(p.taken), p.query) })
 }
 
 func (p *parser) columnNames() []token {

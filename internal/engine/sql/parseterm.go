@@ -188,7 +188,7 @@ func (p *parser) membership(value *term) (t *term) {
 
 // among parses what IN has in parentheses: a query, or a list. Both can begin with a query in parentheses of its own.
 func (p *parser) among(at int, value *term) *term {
-	in, from := term{kind: subqueryTerm, text: inSubquery, at: at}, p.peek().at
+	in, from := term{kind: subqueryTerm, text: inSubquery, at: at}, len(p.taken)
 	if p.startsQuery(0) {
 		in.query = p.subquery(from, p.query)
 		return in.over(value)
@@ -205,7 +205,7 @@ func (p *parser) expressions() []*term { return list(p, p.expression) }
 
 // enclosed parses what an expression has in parentheses: another, or a query.
 func (p *parser) enclosed(at int) *term {
-	scalar, from := term{kind: subqueryTerm, text: scalarSubquery, at: at}, p.peek().at
+	scalar, from := term{kind: subqueryTerm, text: scalarSubquery, at: at}, len(p.taken)
 	if p.startsQuery(0) {
 		scalar.query = p.subquery(from, p.query)
 		return scalar.over()

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -62,7 +63,7 @@ func (b *binder) resolved(t term, args ...*term) *term {
 	case lambdaTerm:
 		key.index = len(t.path)
 	case subqueryTerm, listedTerm:
-		key.form, key.host = string(t.comparison())+tokensOf(t.query.text), t.subquery.host
+		key.form, key.host = fmt.Sprintf("%s %x", t.comparison(), sha256.Sum256(t.query.tokens)), t.subquery.host
 	case aggregateTerm:
 		key.form = t.call.form()
 	case windowTerm:
@@ -80,19 +81,6 @@ func (b *binder) resolved(t term, args ...*term) *term {
 	whole := t.over(args...)
 	checkTerms(t.at, whole.below)
 	return whole
-}
-
-// tokensOf spells a text without its spaces and comments, and with its keywords and unquoted names in lower case.
-func tokensOf(text string) string {
-	var all []byte
-	l := lexer{text: text}
-	for t := l.next(); t.kind != endToken; t = l.next() {
-		if t.key != "" {
-			t.text = t.key
-		}
-		all = append(append(all, 0, byte(t.kind)), t.text...) // No query has a 0.
-	}
-	return string(all)
 }
 
 // form spells all of a call but its terms.
@@ -122,12 +110,14 @@ func (b *binder) members(whole *term, names []string) *term {
 // member resolves a memberTerm. That of a struct is known by its index, however it is spelled. The key of a map is known by its
 // exact text, and so is a member of a lambda's parameter, which has no type yet.
 func (b *binder) member(t term, whole *term) *term {
-	if !whole.hasParameter {
-		if held := b.peek(whole); held.Kind == expr.Struct && !held.Variant {
-			index, err := held.MemberIndex(t.text)
-			check(t.at, err)
-			t.member = index + 1
-		}
+	held := whole.held
+	if held == nil && !whole.hasParameter {
+		held = new(b.peek(whole))
+	}
+	if held != nil && held.Kind == expr.Struct && !held.Variant {
+		index, err := held.MemberIndex(t.text)
+		check(t.at, err)
+		t.member, t.held = index+1, &held.Children[index]
 	}
 	return b.resolved(t, whole)
 }

@@ -9,7 +9,7 @@ import (
 // A query is one SELECT, or other queries with an operator between them.
 type query struct {
 	at       int
-	text     string // only of one in an expression
+	tokens   []byte // of one in an expression: see parser.taken
 	with     []withTable
 	single   *selection
 	parts    []*query
@@ -154,7 +154,8 @@ type term struct {
 	hasColumn    bool   // outside of aggregates
 	hasAlias     bool
 	hasParameter bool
-	member       int // of a struct, from 1
+	member       int        // of a struct, from 1
+	held         *expr.Type // of such a member
 }
 
 // over returns t with the given arguments, unless that is too deep.
