@@ -30,7 +30,7 @@ const (
 
 // columnWriter makes one column's pages, which are of version 1. A chunk begins
 // with a dictionary, and goes on without once that stops paying. Integers are
-// then delta-coded where that is smaller.
+// then delta-coded where that is smaller. No plain values follow delta-coded ones in a chunk, since DuckDB before 1.3 misreads them.
 //
 // Strings keep their dictionary, or never have one: see WriteOptions.Unique and Repeated. fastparquet makes NULLs of a column's strings if
 // some of its pages have one and others not, even in different files, and the writers of an output's files do not hear from each other.
@@ -40,6 +40,8 @@ type columnWriter struct {
 	basic     bool
 	mayIndex  bool // a chunk may have a dictionary
 	mustIndex bool // and every page with values must use it
+	// first are the entries that its dictionaries begin with, or nil. Not all need be used, so they are no bounds.
+	first     *columnar.Column
 	pageBytes int
 	scratch   *pageScratch
 	resting   int // chunks that will not try a dictionary
@@ -84,7 +86,10 @@ func (c *columnWriter) startChunk() {
 	if c.repeats, c.chunks = c.everRepeats, c.chunks+1; c.chunks%chunksForEachVerdict == 0 {
 		c.searches = undecided
 	}
-	c.indexer.startChunk(c.leaf)
+	if c.indexer.startChunk(c.leaf); c.first != nil {
+		c.indexer.Add(c.first, &c.scratch.flat)
+		c.indexer.startPage()
+	}
 }
 
 func (c *columnWriter) release() {
@@ -125,7 +130,10 @@ func (c *columnWriter) write(src *columnar.Column, from, to int) (size int) {
 			c.dropDictionary()
 		}
 		if c.indexing { // Our own entries are fewer than a vector's, or else have just been used.
-			values = c.indexer.values(values.Slots())
+			if values = c.indexer.values(values.Slots()); c.first != nil {
+				flat, _, _ := values.Flat(0, values.Slots(), &c.scratch.flat)
+				c.bounds.add(flat)
+			}
 		} else {
 			values = c.addPlain(&values)
 		}
@@ -273,7 +281,7 @@ func (c *columnWriter) encodeValues() ([]byte, format.Encoding) {
 	case c.leaf.Physical == format.Boolean:
 		s.coded = rle.AppendBits(s.coded[:0], c.plain)
 		return s.coded, format.Plain
-	case c.mayUseDeltas() && len(c.plain) > 0 && c.deltaBytes(c.plain[:min(len(c.plain), deltaSample*width)]) < worthwhile*float64(width):
+	case c.mayUseDeltas() && len(c.plain) > 0 && (c.deltas || c.deltaBytes(c.plain[:min(len(c.plain), deltaSample*width)]) < worthwhile*float64(width)):
 		var safe bool
 		if s.coded, safe = c.appendDeltas(s.coded[:0], c.plain); safe {
 			c.deltas = true
@@ -292,6 +300,9 @@ func (c *columnWriter) writePage() {
 	})})
 	c.pages = append(c.pages, page)
 	c.locations = append(c.locations, format.PageLocation{Offset: at, CompressedPageSize: int32(len(page)), FirstRowIndex: int64(c.rowsInPages)})
+	if c.deltas && encoding == format.Plain && len(c.plain) > 0 { // Its differences are too large to be safe.
+		c.makeDeltasPlain()
+	}
 	c.totals.slots, c.rowsInPages = c.totals.slots+int64(c.slots), c.rowsInPages+c.rows
 	c.rows, c.slots, c.size, c.valueBytes = 0, 0, 0, 0
 	c.rep, c.def, c.plain = c.rep[:0], c.def[:0], c.plain[:0]
@@ -364,25 +375,6 @@ func (c *columnWriter) endChunk() {
 	}
 }
 
-// makeNullsPlain frees an uncompressed chunk from a dictionary that only pages of nulls use. That would be
-// a page of no bytes, which fastparquet takes for the rest of the chunk.
-func (c *columnWriter) makeNullsPlain() {
-	c.indexed, c.totals.compressed, c.totals.expanded = false, 0, 0
-	for i, page := range c.pages {
-		var h format.PageHeader
-		n, _ := safethrift.Decode(page, &h) // finishPage has written it.
-		body := page[n:]
-		if h.DataPageHeader.V.Encoding == format.RLEDictionary {
-			h.DataPageHeader.V.Encoding, body = format.Plain, body[:len(body)-1] // That byte is the width of the indexes.
-		}
-		c.scratch.packed = append(c.scratch.packed[:0], body...)
-		c.locations[i].Offset = c.totals.compressed
-		c.pages[i] = c.finishPage(len(body), h)
-		c.locations[i].CompressedPageSize = int32(len(c.pages[i]))
-		mem.Put(page)
-	}
-}
-
 // plainBytes returns a function that gives the size of some flat values in the plain encoding.
 func plainBytes(values *columnar.Column) func(first, end int) int {
 	return func(first, end int) int {
@@ -398,7 +390,9 @@ func (c *columnWriter) dictionaryPage() []byte {
 		for from := 0; from < n; {
 			to, _ := fit(bytesOf, from, n, 2*largestPage)
 			piece := entries.Present(from, to, nil)
-			c.bounds.add(&piece)
+			if c.first == nil {
+				c.bounds.add(&piece)
+			}
 			s.body = appendPlain(s.body[:0], &piece)
 			if !yield(s.body) {
 				return
