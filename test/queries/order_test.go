@@ -52,6 +52,7 @@ func TestWhatPicksAmongRowsFollowsASubquerysOrder(t *testing.T) {
 	withTables(t, scored, func(j judge) {
 		j.answersInOrder(t, `SELECT DISTINCT ON (gene) gene, id FROM ranked ORDER BY gene => SELECT gene, arg_max(id, n) FROM t GROUP BY 1 ORDER BY 1
 			SELECT any_value(id), arg_max(id, id % 2), list(id) FROM ranked GROUP BY ROLLUP (gene) ORDER BY gene => SELECT arg_max(id, n), arg_max(id, (id % 2, n)), list(id ORDER BY n DESC) FROM t GROUP BY ROLLUP (gene) ORDER BY gene
+			SELECT first_value(id) OVER (GROUPS 1 PRECEDING), count(*) OVER (ROWS 2 PRECEDING EXCLUDE TIES), max(id) OVER (ROWS 2 PRECEDING EXCLUDE GROUP), first_value(id) OVER (GROUPS BETWEEN 1 FOLLOWING AND 2 FOLLOWING) FROM ranked LIMIT 3 => SELECT arg_max(id, n), 1, NULL, NULL FROM t, range(3) GROUP BY range
 			SELECT first(id), last(id), first({'a': n}).a FROM ranked GROUP BY gene ORDER BY gene => SELECT arg_max(id, n), arg_min(id, n), max(n) FROM t GROUP BY gene ORDER BY gene
 			SELECT (SELECT id FROM ranked r WHERE r.gene = u.gene LIMIT 1) FROM u ORDER BY gene => SELECT arg_max(id, n) FROM t WHERE gene < 5 GROUP BY gene ORDER BY gene
 			SELECT (SELECT string_agg(id) FROM ranked r WHERE r.gene <= u.gene) FROM u ORDER BY gene => SELECT string_agg(id ORDER BY n DESC) FROM t JOIN u ON t.gene <= u.gene GROUP BY u.gene ORDER BY u.gene

@@ -115,10 +115,14 @@ func (w windowed) roundOrder(offsets []*term) {
 // add returns the column of a call. If that depends on the order of the rows and its window has none, it takes the one that they come in.
 func (w windowed) add(call *expr.WindowCall) *expr.Expr {
 	if w.over.Order == nil && w.g == nil && !w.peeking && (&expr.Window{Calls: []*expr.WindowCall{call}}).SeesTies() {
-		w.over.Order = w.orderOf(w.t.block.input, toDecide)
-		hasPeers := call.Frame[0].Unit == expr.Peers || call.Frame[1].Unit == expr.Peers || call.Exclude == expr.ExcludeGroup || call.Exclude == expr.ExcludeTies
-		if w.over.Order != nil && hasPeers {
-			refuse(w.t.at, "this frame cannot follow the order of a subquery or a list: give the window its own, as in OVER (ORDER BY x)")
+		// All rows are peers. So a frame that is bounded by peers has all of them or none, and one that excludes peers has one row at most.
+		for i, direction := range []int64{-1, 1} {
+			if b := call.Frame[i]; b.Unit == expr.Peers && b.Offset*direction >= 0 {
+				call.Frame[i] = expr.Bound{}
+			}
+		}
+		if call.Frame[0].Unit != expr.Peers && call.Frame[1].Unit != expr.Peers && call.Exclude != expr.ExcludeGroup && call.Exclude != expr.ExcludeTies {
+			w.over.Order = w.orderOf(w.t.block.input, toDecide)
 		}
 	}
 	return w.addWindowCall(&w.late, w.over, call)
