@@ -30,7 +30,7 @@ func TestDrawnSpellingsAreCastAsInDuckDB(t *testing.T) {
 		clock := one("08:15|08:15:|08:|8:5:7|008:15:07|08:15:07|08:15:07|08:15:07.|08:15:07.25|08:15:.5|24:00:00|24:00:01|08:60|08||")
 		rows = append(rows, "("+duck.Quote(one("|| ")+one(day+"|"+day+"|")+clock+one("||||Z|+02| +02|-0230|+02:30:15|+0230:15|+2|+16| UTC| Asia/Tokyo|  UTC|x")+one("||| |  "))+")")
 	}
-	for text := range strings.SplitSeq("epoch|-epoch| inf| inf |infinity |-infinity|infinit|0x2A|0x2A | 0x2A|0x_2A|0x2_A|0b11 |0b1_1|-0x2A| 42 |4_2", "|") {
+	for text := range strings.SplitSeq("epoch|-epoch| inf| inf |infinity |-infinity|infi|0x2A|0x2A | 0x2A|0x_2A|0x2_A|0b11 |0b1_1|-0x2A| 42 |4_2", "|") {
 		rows = append(rows, "("+duck.Quote(text)+")")
 	}
 	withTables(t, map[string]string{"t": "SELECT DISTINCT s FROM (VALUES " + strings.Join(rows, ", ") + ") _(s)"}, func(j judge) {
@@ -73,11 +73,14 @@ func TestZonedTimesBCAreTruncatedAsInDuckDB(t *testing.T) {
 func TestCornersOfFunctions(t *testing.T) {
 	withTables(t, map[string]string{
 		"t":     "SELECT i AS id, range(i % 2) AS l, ['5%', '5e', '5ex', '5E'][i + 1] AS s FROM range(4) _(i)",
+		"spans": "SELECT INTERVAL 1 DAY AS span",
 		"times": "SELECT unnest([make_timestamp(-9223372036854775807 - 1), '-infinity', '2001-02-03']) AS time",
 	}, func(j judge) {
 		j.answersEach(t, twoRanks, `SELECT s, s ILIKE '5E%' ESCAPE 'E' AS a, s ILIKE '5e%' ESCAPE 'E' AS b, s NOT ILIKE '5EE' ESCAPE 'e' AS c FROM t`)
 		j.answers(t, "SELECT id, list_contains(l, NULL::BIGINT) FROM t", "SELECT id, if(id % 2 = 0, false, NULL) FROM t")
 		j.answers(t, "SELECT id FROM (SELECT id, l, 9 AS x FROM t WHERE id = 1 UNION ALL BY NAME SELECT id, l FROM t) WHERE NOT list_contains(l, x)", "VALUES (1), (0), (2)")
 		j.answers(t, "SELECT count(*) FROM times WHERE time::DATE = DATE '-infinity'", "SELECT 1")
+		j.answers(t, "SELECT epoch_us(to_timestamp(-9223372036854.775808))", "SELECT -9223372036854775808")
+		j.refuses(t, "SELECT typeof(span) FROM spans", "typeof is not supported")
 	})
 }
