@@ -33,6 +33,7 @@ func TestALineWithAHashIsDroppedOnlyIfItIsNoHeader(t *testing.T) {
 		{"t.csv", "##id,site\nS1,liver\nS2,lung\n", asks},
 		{"t.csv", "# one, two\nid,site\nS1,liver\n", asks},
 		{"t.csv#skip=1", "# one, two\nid,site\nS1,liver\n", "id:string site:string / S1|liver"},
+		{"t.csv#comment=#", "#a,b;c\n", "error: it is empty"},
 		{"t.csv#header=false", "#a,\nb,1\nc,2\n", asks},
 		{"t.csv#comment=#", "#id,site\nS1,liver\n#note\nS2,lung\n", "error: add #header=false&names="},
 		{"t.csv#comment=#&header=false&names=id,site", "#id,site\nS1,liver\n#note\nS2,lung\n", "id:string site:string / S1|liver / S2|lung"},
@@ -57,7 +58,8 @@ func TestRivalReadingsNameTheOptionThatDecides(t *testing.T) {
 		{"t.csv", "1,a;b\n2,c;d\n", "column0:int64 column1:string / 1|a;b / 2|c;d"},
 		{"t.txt", "1\t5\ta,b\n2\t6\tc,d\n", "column0:int64 column1:int64 column2:string / 1|5|a,b / 2|6|c,d"},
 		{"t.csv", "X,5\n1,3\n2,4\n", "error: line 1: the first row may be a header, but has numbers where the others do: add #header=false"},
-		{"t.csv", "S1,liver\nS2,lung\nS3,liver\n", "error: line 1: the first row may be a header, but a later row has one of its values: add #header=false"},
+		{"t.csv", "Ann,liver\nBo,lung\nCy,liver\n", "error: line 1: the first row may be a header, but is like the rows below it: add #header=false"},
+		{"t.txt", "rs12\nrs345\nrs6\n", "error: add #header=false"},
 		{"t.csv", "1,2\nX,NA\n2,4\n", "error: add #header=false"},
 	})
 }
@@ -98,7 +100,7 @@ func TestTheFilesOfATableAreReadAlike(t *testing.T) {
 		{"t.csv", "a,b\n1,\"x\\\"y\"\n\fa,b\n2,\"z\\\\\"\n", "a:int64 b:string / 1|x\"y / 2|z\\"},
 		{"t.tsv", "a\tb\n\\N\tx\n\fa\tb\n2\tz\\\\\n", "a:int64 b:string / ~|x / 2|z\\"},
 		{"t.csv", "a,b;c\n1,x\n\fa,b;c\n2;y\n", "error: seem to have different delimiters"},
-		{"t.csv", "S1,liver\nS2,lung\n\fS3,skin\nS4,bone\n", "error: have no name in common, so they may be no headers: add #header=false"},
+		{"t.csv", "Ann,liver\nBo,lung\n\fCy,skin\nDi,bone\n", "error: have no name in common, so they may be no headers: add #header=false"},
 		{"finished/t.csv", "\f1,5\n\f\f2,6\n", "column0:int64 column1:int64 / 1|5 / 2|6"},
 		{"finished/t.csv", "\f", "error: it is empty"},
 		{"t.csv", "\f1,5\n", "error: it is empty"},

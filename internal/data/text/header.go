@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/lazy"
 )
 
 // A likeness is what a row seems to be, by the types of those below it.
@@ -48,16 +49,23 @@ func (t *trial) likeness(row int) likeness {
 	return map[[2]bool]likeness{{true, false}: likeRow, {true, true}: likeBoth, {false, true}: likeHeader}[[2]bool{fits, misfits}]
 }
 
-// recurs reports whether a value of its first row comes again in the same column, as a name seldom does.
+var digitRun = lazy.Compile(`\d+`)
+
+// recurs reports whether a cell of its first row seems one of its column's values: it comes again, or they all differ only in numbers, as ids do.
 func (t *trial) recurs() bool {
-	return slices.ContainsFunc(t.rows[1:], func(r trialRow) bool {
-		for i, cell := range r.cells[:min(len(r.cells), len(t.rows[0].cells))] {
-			if cell != "" && cell == t.rows[0].cells[i] {
+	for i, first := range t.rows[0].cells {
+		stem, isSeries := digitRun().ReplaceAllString(first, "0"), len(t.rows) > 1
+		for _, r := range t.rows[1:] {
+			if i < len(r.cells) && r.cells[i] == first && first != "" {
 				return true
 			}
+			isSeries = isSeries && first != "" && i < len(r.cells) && digitRun().ReplaceAllString(r.cells[i], "0") == stem
 		}
-		return false
-	})
+		if isSeries {
+			return true
+		}
+	}
+	return false
 }
 
 // isValue reports whether a cell is more than text. A row with no such cell is not like others, and that is quick to see.
@@ -120,7 +128,7 @@ func (o *cellObserver) observe(text []byte, rows []extent) (shown *shape, err er
 }
 
 // decide takes the first row for a header, as DuckDB does, if it does not fit the others' types, or if it and they have only strings.
-// It asks if only placeholders make it so, or if its strings come again.
+// It asks if only placeholders make it so, or if its strings are like theirs.
 func (o *cellObserver) decide(columns []kinds) error {
 	l, first, with, misfits := o.c.Layout, o.trial.rows[0], slices.Clone(columns), false
 	for i, cell := range first.cells[:min(len(first.cells), l.Width)] {
@@ -134,7 +142,7 @@ func (o *cellObserver) decide(columns []kinds) error {
 	case isHeader && slices.ContainsFunc(first.cells, isValue) && !first.isComment && o.trial.likeness(0) == likeRow:
 		return flawAt(first.at, "the first row may be a header, but has numbers where the others do: %s, or #header=true", advise("header=false"))
 	case isHeader && !misfits && o.trial.recurs():
-		return flawAt(first.at, "the first row may be a header, but a later row has one of its values: %s, or #header=true", advise("header=false"))
+		return flawAt(first.at, "the first row may be a header, but is like the rows below it: %s, or #header=true", advise("header=false"))
 	}
 	if !isHeader {
 		l.Header, o.columns, o.c.names = int64(first.at), with, l.cellNames(l.Names)

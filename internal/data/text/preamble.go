@@ -22,7 +22,9 @@ func (p *preamble) drop() error {
 	if doubt == nil && p.o.skip == nil {
 		doubt = p.dropTitles()
 	}
-	if len(p.rows) > 0 && p.lacksLastDelimiter(p.rows[0]) {
+	if len(p.rows) == 0 {
+		p.Width = 0
+	} else if p.lacksLastDelimiter(p.rows[0]) {
 		p.Width--
 	}
 	return doubt
