@@ -59,7 +59,7 @@ type (
 	// AskCrash asks the platform whether a lost worker was at fault. The answer is Crashed.
 	AskCrash struct {
 		Worker wire.Peer
-		// HungUp says that its kernel has closed its connection before its deadline.
+		// HungUp says that its kernel has closed its connection before its deadline, and that it has not said why.
 		HungUp bool
 	}
 	// Plan asks the program what follows a round or, without Save, for a smaller
@@ -73,6 +73,8 @@ type (
 		Absent []wire.Rank
 		// Crashed says that Last is to be replaced because a step has ended its worker.
 		Crashed bool
+		// Disturbed says that faults have held the attempt up.
+		Disturbed bool
 	}
 	// Append writes the next log entry. The answer is Appended, and no other comes before that.
 	Append struct{ Entry joblog.Entry }
@@ -134,6 +136,8 @@ type Machine struct {
 	missing control.RankSet
 	// wasFull says that all were gathered under an earlier coordinator of the same command.
 	wasFull bool
+	// rendezvousWorks says that it has registered some worker of this run, or may have.
+	rendezvousWorks bool
 
 	opened    time.Duration
 	attempt   attemptState
@@ -174,6 +178,7 @@ func New(c Config, log *joblog.History) *Machine {
 		meter: meter{waits: map[string]time.Duration{}},
 	}
 	m.attempt = newAttempt(c.Ranks)
+	m.attempt.inherited = c.Takeover
 	m.arrivedAt, m.detector = m.now, detector.New(c.Ranks, m.now)
 	m.missing = control.NewRankSet(c.Ranks)
 	m.yielder.random = rand.New(rand.NewPCG(uint64(log.Job), uint64(log.Epoch)))
@@ -192,6 +197,9 @@ func New(c Config, log *joblog.History) *Machine {
 	m.countEarlierWorkers()
 	m.wasFull = log.SavedSinceResume() || !slices.ContainsFunc(m.ranks, func(s rankState) bool { return !s.inherited })
 	m.yielder.hadEnough = m.wasFull
+	if c.Takeover && m.hasHadWorker() { // Nobody may be left to tell what has answered them.
+		m.rendezvousWorks, m.store.workersReach = true, true
+	}
 	m.recordAt(saved, event.Event{Kind: event.TookOver, Rank: event.NoRank, Entry: uint32(log.Epoch), RunID: log.RunID()})
 	m.repeatRollback()
 	if log.Committed() {
@@ -215,6 +223,10 @@ func New(c Config, log *joblog.History) *Machine {
 
 // Message handles what a worker sent after its Hello.
 func (m *Machine) Message(c Conn, up control.Up) {
+	if up.Left != "" {
+		m.onLeft(c, up.Attempt, up.Left)
+		return
+	}
 	r, ok := m.conns[c]
 	if !ok {
 		return // Its sender lost its rank, or has a newer connection.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lockstep/internal/coordinator/detector"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 )
@@ -64,6 +65,9 @@ func (m *Machine) SetClock(now time.Duration) {
 // Woke says that the process has been paused for some time until now, so that no worker can have reached it.
 func (m *Machine) Woke(pause time.Duration) {
 	m.pauses = pauses{wokeAt: m.now, total: m.pauses.since(m.log.Advanced) + pause}
+	for r := range m.ranks {
+		m.ranks[r].faults.note(m.now, pause)
+	}
 }
 
 // pauses are the times in which the coordinator's process has not run. The zero value has none.
@@ -78,6 +82,11 @@ func (p pauses) since(progress time.Duration) time.Duration {
 		return 0
 	}
 	return p.total
+}
+
+// endedLately reports whether the coordinator may still be reading what happened during a pause.
+func (p pauses) endedLately(now time.Duration) bool {
+	return p.wokeAt > 0 && now-p.wokeAt < detector.Overdue
 }
 
 // Tick does whatever is due.
@@ -99,6 +108,7 @@ func (m *Machine) Tick() {
 	m.callRoll()
 	m.goOnWithoutAbsent()
 	m.closeAbsent()
+	m.confirmAllSeals()
 	m.deal()
 	m.yieldIfStuck()
 	m.announceRevocations()
