@@ -28,6 +28,7 @@ type fetcher struct {
 	window, waste int64
 	least         int64 // of a column's window: see leastWindow
 	atOnce        int   // columns that wait for the store together
+	worthHopping  int   // a page of this size: see ReadOptions.WaitBytes
 	exact         bool  // see ReadOptions
 	// spare is the window that each column may have in the room which the pages leave. Only the Reader's columns use it.
 	spare int64
@@ -36,7 +37,7 @@ type fetcher struct {
 const (
 	smallestFetch  = 16 << 10
 	cheapFetch     = 512 << 10      // costs about as much in waiting as in bytes, so is not worth avoiding
-	worthHopping   = cheapFetch / 8 // a smaller page takes less time to fetch than a request for the next header
+	leastHop       = cheapFetch / 8 // a smaller page is never worth a request to pass over
 	windowsAtOnce  = 4              // of one column: one in hand, one on its way, and the first of the next row groups
 	largestIndexes = 16 << 20
 	// These are for ReadOptions.Near.
@@ -219,7 +220,7 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 
 // worthSeeking returns how many bytes of a column must lie before the wanted rows for hopping to be tried.
 func (f *fetcher) worthSeeking() int64 {
-	return max(4*cheapFetch/int64(len(f.leaves)), 2*worthHopping)
+	return max(4*cheapFetch/int64(len(f.leaves)), 2*leastHop)
 }
 
 // pageIndexes returns where each chosen column's pages are, if the file says and only some rows are wanted.

@@ -78,7 +78,7 @@ func (s *pageStream) release() {
 
 // pass leaves out the next n bytes, and fetches none of them that it has not asked for.
 func (s *pageStream) pass(n int) error {
-	if s.stride = probeBytes; s.hops && n < worthHopping {
+	if s.stride = probeBytes; s.hops && n < s.fetcher.worthHopping {
 		s.stride = min(s.wide(), 8*max(int64(n), smallestFetch))
 	}
 	for n > len(s.view) {
@@ -218,7 +218,7 @@ func (s *pageStream) need(n int) error {
 				s.request(max(missing+probeBytes, s.onDemand()))
 			}
 			// A small first window is followed once its header has told how much the first page needs.
-			follows := s.held != nil || s.window >= 2*worthHopping
+			follows := s.held != nil || s.window >= 2*leastHop
 			if err := s.receive(); err != nil {
 				return err
 			}

@@ -117,3 +117,17 @@ func TestADictionaryIsFetchedOnlyForRowsThatUseIt(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallPagesAreHoppedOverOnlyOnASlowLink(t *testing.T) {
+	const rows = 1 << 20
+	s, b := manyColumns(2, rows, 1<<30)
+	m, f := unindexed(t, write(t, s, WriteOptions{Plain: true, Codec: Uncompressed}, b))
+	cost := func(waitBytes int) (requests, bytes int64) {
+		ct.Check(t, eachBatch(f, rows-10, rows, ReadOptions{Window: 4 << 20, WaitBytes: waitBytes}, func(*columnar.Batch) {}))
+		return m.requests.Swap(0), m.bytes.Swap(0)
+	}
+	slowRequests, slowBytes := cost(0)
+	if fastRequests, fastBytes := cost(2 << 20); 3*fastRequests > slowRequests || 3*slowBytes > fastBytes {
+		t.Errorf("a slow link takes %d bytes in %d requests, and a fast one %d in %d", slowBytes, slowRequests, fastBytes, fastRequests)
+	}
+}

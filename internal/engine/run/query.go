@@ -198,7 +198,7 @@ func (s *rankRound) limits(st *planned, z *plan.Sizes, travels bool) scan.Limits
 	l := scan.Limits{
 		Window: z.Window, BatchRows: z.MatchRows, BatchBytes: z.MatchBytes, KeyBytes: z.BatchBytes,
 		PageBytes: plan.PageBytes(memory, 1), RowBytes: z.LargestRow(memory, s.matchers(), travels), Crowded: z.Crowded,
-		Spill: table.Spills(s.round, plan.ScratchCodec(memory)),
+		Spill: table.Spills(s.round, plan.ScratchCodec(memory)), WaitBytes: scan.WaitBytes(s.round.LinkRate()),
 	}
 	if travels {
 		l.BatchRows, l.BatchBytes = z.BatchRows, z.BatchBytes

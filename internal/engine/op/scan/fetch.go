@@ -3,6 +3,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,6 +141,12 @@ const (
 	// leastShare is the part of the first run that is worth a connection of its own.
 	leastShare = 12 * plan.MiB
 )
+
+// WaitBytes returns a parquet.ReadOptions.WaitBytes for a link, whose rate is zero if it is not known.
+func WaitBytes(linkRate int64) int {
+	const requestSeconds = 0.03
+	return int(requestSeconds * min(cmp.Or(float64(linkRate), connectionRate), connectionRate))
+}
 
 // Add has some inputs fetched, unless ctx has ended by their turn.
 func (f *Fetcher) Add(ctx context.Context, inputs []*Input) {
