@@ -18,6 +18,7 @@ type Request struct {
 	key callKey
 	// waiting is its frame, until it is given to the driver.
 	waiting *wire.Frame
+	sum     uint64  // of its payload
 	reply   *parcel // nil until it is answered
 }
 
@@ -42,6 +43,7 @@ type server struct {
 // callsFrom is the calls of one rank's holder.
 type callsFrom struct {
 	known map[callKey]*Request
+	spent spentNumbers
 	// missed is the latest attempt in which the server has lacked a request before it was serving.
 	missed wire.Attempt
 }
@@ -90,16 +92,15 @@ func (s *server) miss(f *wire.Frame) {
 func (s *server) onRequest(f *wire.Frame, sum uint64) {
 	c, key := &s.callers[f.From.Rank], callKey{f.Attempt, f.Call().Call}
 	switch {
-	case c.known[key] != nil:
-	case f.Call().Sum != uint32(sum):
-		s.drop(f, "changed after it was sent")
+	case c.spent.has(key):
 	case !s.serves(f.Attempt) && s.waiting+cost(len(f.Payload)) > s.ReceiveBuffer:
 		s.miss(f)
 	default:
 		if c.known == nil {
 			c.known = map[callKey]*Request{}
 		}
-		c.known[key] = &Request{From: f.From.Rank, key: key, waiting: new(*f)}
+		c.spent.add(key)
+		c.known[key] = &Request{From: f.From.Rank, key: key, waiting: new(*f), sum: sum}
 		s.waiting += cost(len(f.Payload))
 		if s.serves(f.Attempt) {
 			s.start(c.known[key])
@@ -107,7 +108,13 @@ func (s *server) onRequest(f *wire.Frame, sum uint64) {
 	}
 }
 
+// start checks a request only now, since one that came before its attempt had no opener to go by.
 func (s *server) start(r *Request) {
+	if r.waiting.Call().Sum != s.callSum(r.sum) {
+		s.drop(r.waiting, "changed after it was sent")
+		s.cancel(r)
+		return
+	}
 	s.recordOnce(event.Used, r.waiting, "")
 	r.Data = r.waiting.Payload
 	s.endWait(r)
@@ -122,8 +129,8 @@ func (s *server) endWait(r *Request) {
 // answer queues a reply, unless it is no longer wanted.
 func (s *server) answer(r *Request, reply []byte, sum uint64) {
 	if s.callers[r.From].known[r.key] == r {
-		frame := wire.CallFrame{Kind: wire.Reply, Flags: s.replyFlags, Call: r.key.number, Sum: uint32(sum), Payload: reply}
-		r.reply = &parcel{CallFrame: frame, to: r.From, onSent: func() { s.forget(r) }}
+		frame := wire.CallFrame{Kind: wire.Reply, Flags: s.replyFlags, Call: r.key.number, Sum: s.callSum(sum), Payload: reply}
+		r.reply = &parcel{CallFrame: frame, to: r.From, onSend: func() { s.forget(r) }}
 		s.lanes.add(r.reply)
 	}
 }
@@ -156,7 +163,9 @@ func (s *server) cancelIf(from wire.Rank, unwanted func(callKey) bool) {
 }
 
 func (s *server) onCancel(f *wire.Frame) {
-	if r := s.callers[f.From.Rank].known[callKey{f.Attempt, f.Call().Call}]; r != nil {
+	c, key := &s.callers[f.From.Rank], callKey{f.Attempt, f.Call().Call}
+	c.spent.add(key)
+	if r := c.known[key]; r != nil {
 		s.cancel(r)
 	}
 }
@@ -165,6 +174,7 @@ func (s *server) onCancel(f *wire.Frame) {
 func (s *server) onQuery(f *wire.Frame) {
 	from, query := f.From.Rank, f.Call()
 	wanted := query.Listed()
+	s.callers[from].spent.addUpTo(callKey{f.Attempt, query.Call})
 	s.cancelIf(from, func(k callKey) bool {
 		_, listed := slices.BinarySearch(wanted, k.number)
 		return k.attempt == f.Attempt && k.number <= query.Call && !listed
@@ -178,11 +188,14 @@ func (s *server) onQuery(f *wire.Frame) {
 	switch {
 	case unknown == nil:
 	case s.serves(f.Attempt):
-		s.emitCall(from, wire.CallFrame{Kind: wire.Unknown, Offset: query.Offset, Payload: unknown})
+		s.emitCall(from, wire.CallFrame{Kind: wire.Unknown, Payload: unknown})
 	default:
 		s.miss(f) // There may still be no room for them.
 	}
 }
 
 // restart forgets the calls of a rank's last holder.
-func (s *server) restart(from wire.Rank) { s.cancelIf(from, func(callKey) bool { return true }) }
+func (s *server) restart(from wire.Rank) {
+	s.cancelIf(from, func(callKey) bool { return true })
+	s.callers[from].spent = spentNumbers{}
+}

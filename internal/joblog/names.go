@@ -14,6 +14,9 @@ import (
 // WorkPrefix begins the keys in an output location that are not output.
 const WorkPrefix = "_lockstep/"
 
+// StagedTables begins the keys of tables that were in the submitter's memory.
+const StagedTables = WorkPrefix + "tables/"
+
 // Every key below has the job's id in it. So a process that outlives its job
 // cannot write over, or add to, what another job keeps in the same location.
 
@@ -29,6 +32,11 @@ func Key(job wire.Job, n uint32) string { return fmt.Sprintf("%s%08d.json", LogP
 // CopyKey returns where that entry's copy is kept.
 func CopyKey(job wire.Job, n uint32) string {
 	return fmt.Sprintf("%slog-copy/%08d.json", JobPrefix(job), n)
+}
+
+// spareKey returns where a third copy is kept, if one of the two is damaged.
+func spareKey(job wire.Job, n uint32) string {
+	return strings.TrimSuffix(CopyKey(job, n), "json") + "spare.json"
 }
 
 // EntriesPrefix begins the keys of a job's log and of its copy.
@@ -61,6 +69,9 @@ func StateKey(job wire.Job, run wire.Run, writer wire.Peer, attempt wire.Attempt
 func ExchangeKey(job wire.Job, run wire.Run, writer wire.Peer, n int64) string {
 	return fmt.Sprintf("%s%d/exchange-%x-%x-%d", StatePrefix(job), writer.Rank, uint64(writer.Incarnation), uint64(run), n)
 }
+
+// IsExchangeKey reports whether a key below StatePrefix is an ExchangeKey.
+func IsExchangeKey(key string) bool { return strings.HasPrefix(path.Base(key), "exchange-") }
 
 // PutSuffix follows the StateKey of an object that belongs to no rank.
 const PutSuffix = "-put"

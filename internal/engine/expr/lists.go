@@ -43,13 +43,13 @@ func listFunctions() []function {
 			Entry: Entry{Name: "list_contains", Aliases: []Op{"list_has", "array_contains", "array_has"}, Usage: "list_contains(list, x)", Meaning: Collects},
 			bind:  bindSearch(Boolean), nulls: FirstOperand, fails: neverFails,
 			lazy: func(c compiler, e *Expr) kernel {
-				return c.strictly(e, func(out *vector, args []*vector) {
+				return strict(e.Type, func(out *vector, args []*vector) {
 					for i := range out.ints {
 						if out.ints[i] = min(positionIn(args, i), 1); out.isNull(i) && !args[0].isNull(i) && args[0].starts[i] == args[0].ends[i] {
 							out.null[i] = 0 // Not even a NULL is in an empty list.
 						}
 					}
-				}, nil)
+				}, c.compileAll(e.Args)...)
 			},
 		},
 		{
@@ -255,5 +255,33 @@ func sortingList(name Op, about string, direction int, distinct bool, aliases ..
 	return function{
 		Entry: Entry{Name: name, Aliases: aliases, Usage: string(name) + "(list)", About: about, Meaning: Collects},
 		bind:  ofOneList(func(element Type) (Type, bool) { return ListOf(element), element.Ordered() }), kernel: kernel, fails: neverFails,
+	}
+}
+
+// OpWithoutRepeats is made by WithoutRepeats.
+const OpWithoutRepeats Op = "without repeats"
+
+// WithoutRepeats returns the first of each set of equal elements of a list, in the list's order.
+func WithoutRepeats(list *Expr) *Expr {
+	return &Expr{Op: OpWithoutRepeats, Type: list.Type, Args: []*Expr{list}}
+}
+
+func withoutRepeats(*Expr) operation {
+	var places []int32
+	var kept vector
+	return func(out *vector, args []*vector) {
+		elements := args[0].children[0]
+		compare := func(a, b int32) int { return compareValues(elements, int(a), elements, int(b)) }
+		places = places[:0]
+		for i := range out.n {
+			out.starts[i], places = len(places), appendPlaces(places, args[0], i)
+			own := places[out.starts[i]:]
+			slices.SortStableFunc(own, compare)
+			own = slices.CompactFunc(own, func(a, b int32) bool { return compare(a, b) == 0 })
+			slices.Sort(own)
+			out.ends[i] = out.starts[i] + len(own)
+			places = places[:out.ends[i]]
+		}
+		out.children[0] = kept.pick(elements, places)
 	}
 }

@@ -12,15 +12,20 @@ type windowing struct {
 	// early has those that the others read.
 	early, late []*Window
 	known       map[int]*expr.Expr // by the shape of each call
-	// unordered is the place of a call that depends on the order of the rows and has no ORDER BY, or 0.
-	unordered int
+	// distinct has the calls that take each value once, whose ties are their own affair.
+	distinct map[*expr.WindowCall]bool
 }
 
-func (w *windowing) onto(rows Node) Node {
-	if w.unordered > 0 && isSorted(rows) {
-		refuse(w.unordered, "this window does not follow the ORDER BY of a subquery: give it its own, as in OVER (ORDER BY x)")
-	}
+// overWindows returns some rows with the results of the calls. The aggregates of a window decide their ties as those of a grouping do.
+func (b *binder) overWindows(w *windowing, rows Node) Node {
+	written := rows
 	for _, window := range slices.Concat(w.early, w.late) {
+		aggregates, _ := partition(window.Calls, func(c *expr.WindowCall) bool { return c.Aggregate != nil && !w.distinct[c] })
+		calls := mapped(aggregates, func(c *expr.WindowCall) Call { return Call{Aggregate: c.Aggregate} })
+		b.follow(calls, written)
+		for i, c := range aligned(calls) {
+			aggregates[i].Aggregate = c.Aggregate
+		}
 		window.Input, rows = rows, window
 	}
 	return rows
@@ -32,7 +37,9 @@ func (b *binder) addWindowCall(windows *[]*Window, over expr.Window, call *expr.
 		return slices.EqualFunc(w.Partition, over.Partition, (*expr.Expr).Equal) && (&expr.Aggregate{Order: w.Order}).SameRows(&expr.Aggregate{Order: over.Order})
 	})
 	if i < 0 {
-		b.sources++
+		if !b.peeking {
+			b.sources++
+		}
 		checkTables(0, b.sources)
 		i, *windows = len(*windows), append(*windows, &Window{Window: over})
 	}
@@ -64,6 +71,8 @@ type windowed struct {
 	t    *term
 	g    *grouping
 	over expr.Window
+	// ranged is the value to which the offsets of a RANGE are added.
+	ranged *expr.Expr
 }
 
 // windowValue returns that of a resolved windowTerm.
@@ -82,16 +91,35 @@ func (b *binder) windowValue(t *term, g *grouping) *expr.Expr {
 	for i, item := range t.window.order {
 		w.over.Order = append(w.over.Order, sortKey(item, b.typed(terms[len(t.window.partition)+i], g)))
 	}
+	if t.window.unit == "RANGE" && len(w.over.Order) == 1 {
+		w.ranged = w.over.Order[0].Value
+		w.roundOrder(terms[len(t.window.partition)+1:])
+	}
 	if w.known == nil {
-		w.known = map[int]*expr.Expr{}
+		w.known, w.distinct = map[int]*expr.Expr{}, map[*expr.WindowCall]bool{}
 	}
 	w.known[t.shape] = w.value()
 	return w.known[t.shape]
 }
 
+// roundOrder has a window go by floats if an offset of its RANGE is one. Large integers that round alike are then peers, as in DuckDB.
+func (w windowed) roundOrder(offsets []*term) {
+	key := &w.over.Order[0]
+	for _, offset := range offsets {
+		if distance := w.typed(offset, w.g); distance.Type.Kind == expr.Float || distance.Type.Kind == expr.Double {
+			key.Value = cast(offset.at, w.ranged, call(offset.at, expr.OpAdd, key.Value, distance).Type)
+		}
+	}
+}
+
+// add returns the column of a call. If that depends on the order of the rows and its window has none, it takes the one that they come in.
 func (w windowed) add(call *expr.WindowCall) *expr.Expr {
-	if w.over.Order == nil && ((&expr.Window{Calls: []*expr.WindowCall{call}}).SeesTies() || call.Aggregate != nil && call.Aggregate.Sorts() && call.Aggregate.Order == nil) {
-		w.unordered = w.t.at
+	if w.over.Order == nil && w.g == nil && !w.peeking && (&expr.Window{Calls: []*expr.WindowCall{call}}).SeesTies() {
+		w.over.Order = w.orderOf(w.t.block.input, toDecide)
+		hasPeers := call.Frame[0].Unit == expr.Peers || call.Frame[1].Unit == expr.Peers || call.Exclude == expr.ExcludeGroup || call.Exclude == expr.ExcludeTies
+		if w.over.Order != nil && hasPeers {
+			refuse(w.t.at, "this frame cannot follow the order of a subquery or a list: give the window its own, as in OVER (ORDER BY x)")
+		}
 	}
 	return w.addWindowCall(&w.late, w.over, call)
 }
@@ -168,11 +196,8 @@ func (w windowed) shifted(args []*term) *expr.Expr {
 func (w windowed) aggregate() *expr.Expr {
 	t, frame := *w.t, w.frame()
 	t.args = t.args[:t.window.operands]
-	var order []expr.SortKey
-	if !t.call.distinct {
-		order = w.over.Order
-	}
-	a, result := w.aggregateOf(&t, w.g, order)
+	c, result := w.aggregateOf(&t, w.g, w.over.Order)
+	a := c.Aggregate
 	if t.call.distinct { // It takes the first row that has each value.
 		if frame[0].Unit != expr.Unbounded || frame[1].Unit == expr.Rows || t.window.exclude != "" {
 			refuse(t.at, "with DISTINCT, a frame must begin with UNBOUNDED PRECEDING, and can neither end with a count of ROWS nor have an EXCLUDE")
@@ -181,7 +206,7 @@ func (w windowed) aggregate() *expr.Expr {
 		a.Filter = expr.And(append(a.Filter.Conjuncts(), call(t.at, expr.OpEqual, w.addWindowCall(&w.early, alike, rowNumber()), number(1)))...)
 	}
 	bound := &expr.WindowCall{Aggregate: a, Type: a.Type, Frame: frame, Exclude: t.window.exclude}
-	if bound.IsOfWhole() {
+	if w.distinct[bound] = c.Distinct; bound.IsOfWhole() {
 		w.over.Order = nil
 	}
 	return meaning.Padded(result(w.add(bound)))
@@ -213,7 +238,7 @@ func (w windowed) byValue(offset *term, direction int) expr.Bound {
 		refuse(offset.at, "a RANGE with an offset needs exactly one value in ORDER BY")
 	}
 	key, distance := w.over.Order[0], w.typed(offset, w.g)
-	value := key.Value
+	value := w.ranged
 	if value.Type.IsInteger() && value.Type.Kind != expr.BigInt { // so that no limit overflows
 		value = cast(offset.at, value, expr.Type{Kind: map[bool]expr.Kind{true: expr.BigInt, false: expr.HugeInt}[value.Type.FitsWord()]})
 	}
@@ -228,7 +253,11 @@ func (w windowed) byValue(offset *term, direction int) expr.Bound {
 		refuse(offset.at, "a RANGE of months or years is supported only for dates: cast the timestamp to DATE, or count days")
 	}
 	op := map[bool]expr.Op{true: expr.OpAdd, false: expr.OpSubtract}[direction > 0 != key.Descending]
-	both := call(offset.at, expr.OpLess, value, call(offset.at, op, value, distance)).Args
+	limit := call(offset.at, op, value, distance)
+	if !key.Value.Type.Equal(w.ranged.Type) {
+		value = key.Value
+	}
+	both := call(offset.at, expr.OpLess, value, limit).Args
 	return expr.Bound{Unit: expr.Values, Key: both[0], Limit: both[1]}
 }
 
@@ -237,6 +266,7 @@ func (b *binder) firstOfEach(at int, rows Node, keys []*expr.Expr, order []SortK
 	var w windowing
 	over := expr.Window{Partition: mapped(keys, func(key *expr.Expr) *expr.Expr { return groupKey(at, key) })}
 	over.Order = slices.DeleteFunc(order, func(key SortKey) bool { return slices.ContainsFunc(over.Partition, key.Value.Equal) })
+	over.Order = append(over.Order, b.orderOf(rows, toDecide)...)
 	isFirst := call(at, expr.OpEqual, b.addWindowCall(&w.late, over, rowNumber()), number(1))
-	return &Project{&Filter{w.onto(rows), isFirst}, rows.Columns(), rows.Columns()}
+	return &Project{&Filter{b.overWindows(&w, rows), isFirst}, rows.Columns(), rows.Columns()}
 }
