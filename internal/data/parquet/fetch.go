@@ -28,7 +28,7 @@ type fetcher struct {
 	window, waste int64
 	least         int64 // of a column's window: see leastWindow
 	atOnce        int   // columns that wait for the store together
-	worthHopping  int   // a page of this size: see ReadOptions.WaitBytes
+	waitBytes     int64 // see ReadOptions
 	exact         bool  // see ReadOptions
 	// spare is the window that each column may have in the room which the pages leave. Only the Reader's columns use it.
 	spare int64
@@ -205,9 +205,10 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 			} else if pages := indexes[i]; len(pages) > 0 {
 				s.seekByIndex(c, pages, from, to, g.Rows)
 			} else {
-				// In a repeated column a header does not tell the rows, so there hopping is no use.
-				s.hops = f.file.Schema.Leaves[leaf].MaxRep == 0 && g.portion(c.size(), from) > f.worthSeeking()
 				s.expected = g.portion(c.size(), to) + smallestFetch
+				if f.file.Schema.Leaves[leaf].MaxRep == 0 { // Otherwise a header does not tell the rows.
+					s.endRow, s.hops, s.worthHopping = to, g.portion(c.size(), from) > f.worthSeeking(), f.worthHopping(c, bytes)
+				}
 			}
 			if err == nil {
 				err = s.begin()
@@ -216,6 +217,13 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 		})
 	}
 	return p, columns.Wait()
+}
+
+// worthHopping returns the size from which a page of one of some chunks is not fetched only to pass over it.
+// Hops come one after another, and all columns wait for the slowest. So it goes by the chunk's part of their bytes, and all decide alike.
+func (f *fetcher) worthHopping(c *chunk, all int64) int {
+	turns := max(float64(len(f.leaves))/float64(f.atOnce), 1)
+	return max(int(turns*float64(f.waitBytes)*float64(c.size())/float64(all)), leastHop)
 }
 
 // worthSeeking returns how many bytes of a column must lie before the wanted rows for hopping to be tried.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sort"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -25,10 +26,13 @@ type pageStream struct {
 	window   int64
 	expected int64 // bytes that will probably be wanted; any more are fetched on demand
 	ahead    future[[]byte]
+	asked    int64 // the bytes of that
 	// A stream hops from header to header until it comes to a page that is wanted. It asks for stride bytes at a time, and none ahead.
-	hops   bool
-	stride int64
-	links  []link // of recuts
+	hops         bool
+	stride       int64
+	worthHopping int    // a smaller page is passed by fetching several
+	endRow       int64  // of the wanted ones, if only the headers show which pages have them
+	links        []link // of recuts
 
 	view   []byte // the next bytes, in held or in joined
 	rest   []byte // those after them, in held
@@ -78,8 +82,8 @@ func (s *pageStream) release() {
 
 // pass leaves out the next n bytes, and fetches none of them that it has not asked for.
 func (s *pageStream) pass(n int) error {
-	if s.stride = probeBytes; s.hops && n < s.fetcher.worthHopping {
-		s.stride = min(s.wide(), 8*max(int64(n), smallestFetch))
+	if s.stride = probeBytes; s.hops && n < s.worthHopping {
+		s.stride = min(s.wide(), 16*max(int64(n), smallestFetch))
 	}
 	for n > len(s.view) {
 		n, s.view, s.rest = n-len(s.view), s.rest, nil
@@ -150,6 +154,22 @@ func pageSlots(h *format.PageHeader) int {
 	}
 }
 
+// expect goes by the page whose header has just been taken, which begins at some row. A dictionary makes a chunk's mean a poor guide.
+func (s *pageStream) expect(h *format.PageHeader, row int64, isWhole bool) {
+	if s.endRow == 0 {
+		return
+	}
+	pages := float64(s.endRow-row) / float64(pageSlots(h))
+	if isWhole {
+		pages = math.Ceil(pages)
+	}
+	wanted := int64(min(pages*float64(h.CompressedPageSize), float64(s.chunk.size())))
+	if wanted -= int64(len(s.view)+len(s.rest)) + s.asked; wanted > 0 {
+		wanted += smallestFetch
+	}
+	s.expected = wanted
+}
+
 // wide returns the bytes that it fetches at a time.
 func (s *pageStream) wide() int64 { return max(s.window, s.fetcher.spare) }
 
@@ -177,14 +197,14 @@ func (s *pageStream) request(size int64) {
 		size = rest
 	}
 	f, file, next := s.fetcher, s.file, s.cut(size)
-	s.ahead = start(&f.running, func() ([]byte, error) { return file.fetch(f.ctx, next) })
+	s.asked, s.ahead = next.size(), start(&f.running, func() ([]byte, error) { return file.fetch(f.ctx, next) })
 }
 
 // receive makes the window that was asked for the rest. Nothing may refer to the one before.
 func (s *pageStream) receive() (err error) {
 	mem.Put(s.held)
 	s.held, err = s.ahead()
-	s.rest, s.ahead = s.held, nil
+	s.rest, s.ahead, s.asked = s.held, nil, 0
 	return err
 }
 

@@ -43,8 +43,8 @@ type ReadOptions struct {
 	Near bool
 	// Waste is how many bytes that are not wanted may be fetched to save requests. Default: 512 KiB.
 	Waste int
-	// WaitBytes could be fetched in the time that a request waits. Pages before the wanted rows that are smaller together are fetched,
-	// and not hopped over. Default: few, as on a slow link.
+	// WaitBytes could be fetched in the time that a request waits. If a page of each column takes less, those before
+	// the wanted rows are fetched, and not hopped over. Default: few, as on a slow link.
 	WaitBytes int
 	// Encoded lets a batch have dictionary vectors, where the file has dictionary pages or a View a constant.
 	// Together with the writer's larger dictionaries and deltas, it took a row of `nightly` from 488 ns to 392. It is off
@@ -114,8 +114,8 @@ func (f *File) read(ctx context.Context, from, to int64, leaves []int, o ReadOpt
 		r.fetcher.window = min(r.fetcher.window, max(nearWindow, nearColumnWindow*int64(len(leaves))))
 	}
 	r.fetcher.least, r.fetcher.atOnce = leastWindow(len(leaves), o.room(len(leaves))), columnsAtOnce(o.room(len(leaves)))
-	if r.fetcher.worthHopping = leastHop; !o.Near {
-		r.fetcher.worthHopping = max(o.WaitBytes/min(max(len(leaves), 1), r.fetcher.atOnce), leastHop)
+	if !o.Near {
+		r.fetcher.waitBytes = int64(o.WaitBytes)
 	}
 	r.fetcher.ctx, r.fetcher.cancel = context.WithCancel(ctx)
 	if from < 0 || from > to || to > f.Rows {

@@ -114,6 +114,7 @@ func (c *columnReader) openPage(h *format.PageHeader) error {
 	} else if later != nil {
 		later.in.unfetch()
 	}
+	c.in.expect(h, c.chunk.slots-c.unopened-int64(pageSlots(h)), !c.streams(h))
 	if c.in.hops = false; !c.streams(h) {
 		return c.openWhole(h, c.in)
 	}
