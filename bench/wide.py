@@ -1,6 +1,8 @@
 """Wide tables as common writers make them by default, against the same rows in small row groups."""
 
+import hashlib
 import json
+import os
 import pathlib
 import random
 import sys
@@ -60,6 +62,8 @@ def make(data: pathlib.Path, writer: str, columns: int, rows: int, seed: int) ->
         write(writer, source, data / "default")
         pq.write_table(pq.read_table(source), data / "control" / "0.parquet", row_group_size=SMALL_GROUP_VALUES // columns,
                        compression="zstd" if writer == "polars" else "snappy")
+    for path in data.glob("*/*.parquet"):  # Without an ETag, which the S3 server keeps there, each read would take a second one.
+        os.setxattr(path, "user.etag", f'"{hashlib.md5(path.read_bytes()).hexdigest()}"'.encode())
 
 
 def prepare(bench: Bench, writer: str, columns: int) -> None:
