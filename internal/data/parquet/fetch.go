@@ -28,6 +28,7 @@ type fetcher struct {
 	window, waste int64
 	least         int64 // of a column's window: see leastWindow
 	atOnce        int   // columns that wait for the store together
+	waitBytes     int64 // see ReadOptions
 	exact         bool  // see ReadOptions
 	// spare is the window that each column may have in the room which the pages leave. Only the Reader's columns use it.
 	spare int64
@@ -36,7 +37,7 @@ type fetcher struct {
 const (
 	smallestFetch  = 16 << 10
 	cheapFetch     = 512 << 10      // costs about as much in waiting as in bytes, so is not worth avoiding
-	worthHopping   = cheapFetch / 8 // a smaller page takes less time to fetch than a request for the next header
+	leastHop       = cheapFetch / 8 // a smaller page is never worth a request to pass over
 	windowsAtOnce  = 4              // of one column: one in hand, one on its way, and the first of the next row groups
 	largestIndexes = 16 << 20
 	// These are for ReadOptions.Near.
@@ -204,9 +205,10 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 			} else if pages := indexes[i]; len(pages) > 0 {
 				s.seekByIndex(c, pages, from, to, g.Rows)
 			} else {
-				// In a repeated column a header does not tell the rows, so there hopping is no use.
-				s.hops = f.file.Schema.Leaves[leaf].MaxRep == 0 && g.portion(c.size(), from) > f.worthSeeking()
 				s.expected = g.portion(c.size(), to) + smallestFetch
+				if f.file.Schema.Leaves[leaf].MaxRep == 0 { // Otherwise a header does not tell the rows.
+					s.endRow, s.hops, s.worthHopping = to, g.portion(c.size(), from) > f.worthSeeking(), f.worthHopping(c, bytes)
+				}
 			}
 			if err == nil {
 				err = s.begin()
@@ -217,9 +219,16 @@ func (f *fetcher) streamGroup(group int) (*part, error) {
 	return p, columns.Wait()
 }
 
+// worthHopping returns the size from which a page of one of some chunks is not fetched only to pass over it.
+// Hops come one after another, and all columns wait for the slowest. So it goes by the chunk's part of their bytes, and all decide alike.
+func (f *fetcher) worthHopping(c *chunk, all int64) int {
+	turns := max(float64(len(f.leaves))/float64(f.atOnce), 1)
+	return max(int(turns*float64(f.waitBytes)*float64(c.size())/float64(all)), leastHop)
+}
+
 // worthSeeking returns how many bytes of a column must lie before the wanted rows for hopping to be tried.
 func (f *fetcher) worthSeeking() int64 {
-	return max(4*cheapFetch/int64(len(f.leaves)), 2*worthHopping)
+	return max(4*cheapFetch/int64(len(f.leaves)), 2*leastHop)
 }
 
 // pageIndexes returns where each chosen column's pages are, if the file says and only some rows are wanted.
