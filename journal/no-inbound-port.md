@@ -70,6 +70,6 @@ By that, 1,000 workers should have some 100 Mbit/s down and up to lose only a se
 
 - The submitter asks the rendezvous for its relays once, and puts them in the job's configuration. So a successor or a standby knows them even if the rendezvous is down by then. If the answer takes over 2 s and no worker has come, it starts another coordinator.
 - A standby calls the leader through the relays too. Otherwise it would take a submitter behind NAT for dead in every long round.
-- A new worker gives the direct way 30 ms. Once any way has reached a coordinator, no relay is dialled for 2 s, so that a crowded start does not double the handshakes.
+- A new worker gives the direct way 30 ms. While a connection awaits its answer, no relay is dialled for up to 2 s, so that a crowded start does not double the handshakes. Each way gets [one such hold](proven-paths.md).
 - Spares end when their relay is lost, as they do with any broken connection, and are launched again.
 - The template's small host runs the function's own executable. It has passed `cfn-lint`, and its two commands run in a test, but like the rest it has not been on AWS.

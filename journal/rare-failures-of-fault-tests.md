@@ -62,8 +62,7 @@ We first blamed downloads that go on into the next round. They do not. `TCP_INFO
 | Before | 24 | 7 | 18.3, 12.0, 11.2 and 10.0 s |
 | With the cap | 48 | 4 | 12.6, 9.9, 9.8 and 8.6 s |
 
-Reaching 30 s took four losses in a row, and now takes fifteen. **The cap needs Linux 6.15 at the coordinator.** On an older kernel such a worker is still replaced now and then, which costs time only.
-Dialling again after 10 s of silence would help on any kernel. It was not built, since thousands of workers would then shake hands with a coordinator that is only busy.
+Reaching 30 s took four losses in a row, and now takes fifteen. **The cap needs Linux 6.15 at the coordinator.** On any kernel, a worker now also [dials again after 10 s of silence](bugs/old-kernel-loses-a-worker-on-a-slow-link.md).
 
 **Measure the margin as a number, over many runs.** The tail of those waits was in the records of runs that passed.
 

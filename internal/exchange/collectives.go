@@ -84,16 +84,26 @@ func (x *Exchange) down(ctx context.Context, root wire.Rank, atRoot []byte, spli
 
 // Broadcast returns root's data at every rank.
 func (x *Exchange) Broadcast(ctx context.Context, root wire.Rank, data []byte) ([]byte, error) {
-	got, err := x.broadcast(ctx, root, pieces{data})
+	var got []byte
+	err := x.broadcast(ctx, root, pieces{data}, func(size int, batch []byte) error {
+		if got == nil {
+			got = make([]byte, 0, size)
+		}
+		got = append(got, batch...)
+		return nil
+	})
 	if x.self == root {
 		return data, err
 	}
 	return got, err
 }
 
-// broadcast returns root's data at the other ranks. Its size goes down the tree, and
+// A sink is given, in order, the batches of data that has some size in all. It must copy what it keeps.
+type sink func(size int, batch []byte) error
+
+// broadcast hands root's data to take at the other ranks. Its size goes down the tree, and
 // the data with it, unless that is large enough for the ring.
-func (x *Exchange) broadcast(ctx context.Context, root wire.Rank, data pieces) (got []byte, err error) {
+func (x *Exchange) broadcast(ctx context.Context, root wire.Rank, data pieces, take sink) error {
 	var message []byte
 	size := data.size()
 	if x.self == root {
@@ -102,27 +112,31 @@ func (x *Exchange) broadcast(ctx context.Context, root wire.Rank, data pieces) (
 			message = slices.Concat(append(pieces{message}, data...)...)
 		}
 	}
-	err = x.down(ctx, root, message, func(message []byte, children []wire.Rank) ([][]byte, error) {
+	var small []byte
+	err := x.down(ctx, root, message, func(message []byte, children []wire.Rank) ([][]byte, error) {
 		stated, n := binary.Uvarint(message)
 		if n <= 0 {
 			return nil, errMixedCollectives
 		}
 		if x.self != root {
-			size, got = int(stated), bytes.Clone(message[n:])
+			size, small = int(stated), message[n:]
 		}
 		return slices.Repeat([][]byte{message}, len(children)), nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if x.worthTheRing(size) {
-		return x.broadcastOnRing(ctx, root, data, size)
+		return x.broadcastOnRing(ctx, root, data, size, take)
 	}
 	// The ring's operation is counted anyway. Otherwise ranks that had different
 	// sizes from two of root's workers would number all later ones differently.
 	x.open(nil)
 	x.end(nil)
-	return got, nil
+	if x.self == root {
+		return nil
+	}
+	return take(size, small)
 }
 
 // Scatter returns each rank's element of root's parts.
@@ -275,11 +289,17 @@ func (x *Exchange) AllGather(ctx context.Context, data []byte) ([][]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	packed, err := x.broadcast(ctx, 0, packList(values))
-	if err != nil || x.self == 0 {
-		return values, err
+	var list listReader
+	err = x.broadcast(ctx, 0, packList(values), func(_ int, batch []byte) error { return list.add(batch) })
+	switch {
+	case err != nil:
+		return nil, err
+	case x.self == 0:
+		return values, nil
+	case !list.isWhole() || len(list.values) != x.ranks:
+		return nil, errMixedCollectives
 	}
-	return unpackList(packed, x.ranks)
+	return list.values, nil
 }
 
 func concatenate(a, b []byte) []byte { return append(a, b...) }

@@ -67,7 +67,7 @@ func (x *Exchange) takeLists(ctx context.Context, from []wire.Rank) (values [][]
 		lists[r] = new(listReader)
 	}
 	for {
-		b, err := x.next(ctx)
+		b, release, err := x.nextWithRelease(ctx)
 		if errors.Is(err, io.EOF) {
 			break
 		}
@@ -75,7 +75,7 @@ func (x *Exchange) takeLists(ctx context.Context, from []wire.Rank) (values [][]
 			return nil, err
 		}
 		err = lists[b.From].add(b.Data)
-		if x.release(b); err != nil {
+		if release(); err != nil {
 			return nil, err
 		}
 	}
@@ -113,16 +113,3 @@ func (l *listReader) add(batch []byte) error {
 }
 
 func (l *listReader) isWhole() bool { return len(l.values) > 0 && len(l.length) == 0 && l.missing == 0 }
-
-// unpackList returns the values of a list that is in one buffer, as parts of that.
-func unpackList(b []byte, count int) (values [][]byte, err error) {
-	for range count {
-		size, n := binary.Uvarint(b)
-		if n <= 0 || size > uint64(len(b)-n) {
-			return nil, errMixedCollectives
-		}
-		end := n + int(size)
-		values, b = append(values, b[n:end:end]), b[end:]
-	}
-	return values, nil
-}

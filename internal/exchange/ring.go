@@ -55,28 +55,27 @@ func (x *Exchange) receive(ctx context.Context, size int, take func(offset int, 
 	return nil
 }
 
-// broadcastOnRing returns root's data, whose size all ranks know, at the other ranks.
-func (x *Exchange) broadcastOnRing(ctx context.Context, root wire.Rank, data pieces, size int) ([]byte, error) {
+// broadcastOnRing is broadcast for data whose size all ranks know.
+func (x *Exchange) broadcastOnRing(ctx context.Context, root wire.Rank, data pieces, size int, take sink) error {
 	behind := x.behind()
 	isLast := behind(-1) == root
 	if x.self == root {
 		if x.open(nil); isLast {
-			return nil, nil
+			return nil
 		}
-		return nil, x.putPieces(ctx, behind(-1), data, x.batchSize(size))
+		return x.putPieces(ctx, behind(-1), data, x.batchSize(size))
 	}
 	x.open([]wire.Rank{behind(1)})
-	got := make([]byte, size)
 	err := x.receive(ctx, size, func(offset int, batch []byte) error {
-		if copy(got[offset:], batch); isLast {
-			return nil
+		if err := take(size, batch); err != nil || isLast {
+			return err
 		}
 		return x.put(ctx, behind(-1), batch, offset+len(batch) == size)
 	})
 	if err == nil {
 		_, err = x.drain(ctx) // A replacement may send the stream's end apart.
 	}
-	return got, err
+	return err
 }
 
 // Array is one rank's side of a reduction element by element.

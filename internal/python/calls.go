@@ -25,9 +25,9 @@ func (s *session) serve(ctx context.Context, call message) (message, error) {
 	case "broadcast":
 		return optional(s.Broadcast(ctx, root, value))
 	case "gather":
-		return several(s.Gather(ctx, root, value))
+		return gathered(s.Gather(ctx, root, value))
 	case "all_gather":
-		return several(s.AllGather(ctx, value))
+		return gathered(s.AllGather(ctx, value))
 	case "scatter":
 		return optional(s.Scatter(ctx, root, call.parts))
 	case "scan":
@@ -77,6 +77,10 @@ func optional(value []byte, err error) (message, error) {
 }
 
 func several(values [][]byte, err error) (message, error) { return answer(values...), err }
+
+func gathered(values [][]byte, err error) (message, error) {
+	return message{parts: values, handedOver: true}, err
+}
 
 // combine has the child apply the op of its call. If that fails, nothing more is sent.
 func (s *session) combine(a, b []byte) []byte {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"runtime/debug"
 )
 
 // A message is a call of the child's, or the worker's answer. They take turns, so neither
@@ -13,7 +14,12 @@ type message struct {
 	name   string
 	number int64
 	parts  [][]byte
+	// handedOver says that nothing else has the parts. They may fill the step's memory, so each is freed once the child has it.
+	handedOver bool
 }
+
+// freeEvery is how many bytes of such parts are worth a collection.
+const freeEvery = 16 << 20
 
 type header struct {
 	Name          [16]byte // padded with zeros
@@ -39,8 +45,16 @@ func (m message) write(w *bufio.Writer) error {
 	// Flush returns the first error.
 	_ = binary.Write(w, binary.LittleEndian, h)
 	_ = binary.Write(w, binary.LittleEndian, sizes)
-	for _, part := range m.parts {
-		_, _ = w.Write(part)
+	unfreed := 0
+	for i := range m.parts {
+		n, _ := w.Write(m.parts[i])
+		if !m.handedOver {
+			continue
+		}
+		if m.parts[i], unfreed = nil, unfreed+n; unfreed >= freeEvery {
+			debug.FreeOSMemory()
+			unfreed = 0
+		}
 	}
 	return w.Flush()
 }
@@ -54,7 +68,7 @@ func readMessage(r io.Reader) (message, error) {
 	if err := binary.Read(r, binary.LittleEndian, sizes); err != nil {
 		return message{}, err
 	}
-	m := message{string(bytes.TrimRight(h.Name[:], "\x00")), h.Number, make([][]byte, h.Parts)}
+	m := message{name: string(bytes.TrimRight(h.Name[:], "\x00")), number: h.Number, parts: make([][]byte, h.Parts)}
 	for i, size := range sizes {
 		m.parts[i] = make([]byte, size)
 		if _, err := io.ReadFull(r, m.parts[i]); err != nil {

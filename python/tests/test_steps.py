@@ -410,3 +410,15 @@ def test_a_step_can_write_or_send_half_of_its_memory(call):
         """
     pathlib.Path("program.py").write_text(textwrap.dedent(program))
     lockstep.run("program.py", out="out", workers=2, memory="1GiB", progress=False)
+
+
+@pytest.mark.parametrize("call", ["gather", "all_gather"])
+def test_a_step_can_gather_most_of_its_memory(call):
+    program = f"""
+        def step(r):
+            size = r.memory // 12
+            values = r.{call}(bytes([r.rank + 1]) * size)
+            assert values is None or [v.count(i + 1) for i, v in enumerate(values)] == [size] * 8
+        """
+    pathlib.Path("program.py").write_text(textwrap.dedent(program))
+    lockstep.run("program.py", out="out", workers=8, memory="512MiB", progress=False)

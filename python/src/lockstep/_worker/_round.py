@@ -214,7 +214,8 @@ class Round:
         root, parts = self._checked(root), [encode(v) for v in values]
         with self._turn() as worker:
             reply = worker.call(name, root, parts)
-        return [decode(part) for part in reply.parts]
+        reply.parts.reverse()  # Each is let go as soon as it is decoded, since together they may fill the step's memory.
+        return [decode(reply.parts.pop()) for _ in range(len(reply.parts))]
 
     def _reduce(self, name: str, root: int, v: Any, op: Op[Any], combine: Op[Any] | None = None) -> list[Any]:
         root, combine, purpose = (
