@@ -141,6 +141,23 @@ func list(ctx context.Context, s store.Store) (c *contents, err error) {
 	return c, err
 }
 
+// listRecords is list, but finds only the claims and a job's log unless there is a _SUCCESS. The
+// rest may be millions of exchanged objects, and the job's workers would not wait for that.
+func listRecords(ctx context.Context, s store.Store, job wire.Job) (*contents, error) {
+	c := &contents{store: s}
+	for _, prefix := range []string{claimPrefix, joblog.EntriesPrefix(job), SuccessKey} {
+		objects, err := s.List(ctx, prefix)
+		if err != nil {
+			return nil, err
+		}
+		c.objects = append(c.objects, objects...)
+	}
+	if slices.ContainsFunc(c.objects, isSuccess) {
+		return list(ctx, s)
+	}
+	return c, nil
+}
+
 // isMarker reports whether o is what a scheduler or a file browser leaves in any directory, and no reader minds: a file or
 // directory whose name begins with a dot, or an empty file whose name begins with an underscore. It is let be, as if it were not there.
 func isMarker(o store.Object) bool {

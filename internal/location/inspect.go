@@ -257,7 +257,7 @@ func newJob() wire.Job {
 
 // Continue returns a job that has begun, for a takeover, or else ErrLost.
 func Continue(ctx context.Context, s store.Store, job wire.Job) (*Found, error) {
-	c, err := list(ctx, s)
+	c, err := listRecords(ctx, s, job)
 	if err != nil {
 		return nil, err
 	}
