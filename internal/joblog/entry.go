@@ -148,7 +148,7 @@ const Crashed = "a worker was killed for its memory or crashed, so it is planned
 const OtherExchange = "it was planned for another way to exchange rows"
 
 // Disturbed is the Reason of a Redo whose round was too long, but perhaps only for faults.
-const Disturbed = "faults have held it up for a worker's life"
+const Disturbed = "it was too long for a worker's life, but faults have held it up"
 
 // Plan is what a program decided for one round. Its Label is escaped, and its Notes are as JSON has them.
 type Plan struct {
