@@ -103,6 +103,10 @@ func Submit(ctx context.Context, s store.Store, sub Submission) (*Found, error) 
 	if !sub.Given.IsZero() {
 		o.Given = sub.Given.UnixNano()
 	}
+	o.Clock, o.Founder = thisClock(), o.Job
+	if owner != nil && owner.Number == o.Number-1 {
+		o.Founder = cmp.Or(owner.Founder, o.Job)
+	}
 	o.Follows, err = c.lastClaimant(ctx, owner)
 	if err != nil {
 		return nil, err

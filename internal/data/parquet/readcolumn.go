@@ -16,14 +16,17 @@ type columnReader struct {
 	in          *pageStream
 	unopened    int64 // slots in later pages, at most
 	dictionary  dictionaryValues
-	sharedBytes int  // the pages of a smaller dictionary become dictionary vectors
-	lends       bool // see ReadOptions.Lends
-	wholePage   int  // a larger one is expanded as it is read, if it can be
-	room        *int // bytes left for the pages of all the Reader's columns
-	exact       bool // see exactWriters
-	limited     bool // by ReadOptions.PageBytes
+	putOff      *laterPage // the dictionary's, until a page needs it
+	mayPutOff   bool       // the next page is the first of a file's chunk, whose first row is not wanted
+	sharedBytes int        // the pages of a smaller dictionary become dictionary vectors
+	lends       bool       // see ReadOptions.Lends
+	wholePage   int        // a larger one is expanded as it is read, if it can be
+	exact       bool       // see exactWriters
+	spareBlock  bool       // see repeatsIndexes
+	limited     bool       // by ReadOptions.PageBytes
 	row         *rowSize
-	holding     int // this one's part of what is taken
+	auditor     *auditor
+	claim       claim
 	overhead    int // what it takes beside its pages, unless it is the Reader's only column
 
 	// The open page.
@@ -49,10 +52,18 @@ type rowSize struct{ taken, limit int }
 
 var errLevel = errors.New("a nesting level is out of range")
 
-func (c *columnReader) start(chunk *chunk, in *pageStream) {
+func (c *columnReader) start(chunk *chunk, in *pageStream, fromStart bool) {
 	c.chunk, c.in, c.unopened, c.left, c.nextReps = chunk, in, chunk.slots, 0, nil
-	c.values = nil
-	c.dictionary.release(c.leaf)
+	c.values, c.putOff, c.mayPutOff = nil, nil, !fromStart && in.links == nil
+	if c.dictionary.release(c.leaf); c.auditor != nil {
+		c.auditor.begin(chunk.statistics)
+	}
+}
+
+// mayWait reports whether its next rows may need bytes from the store.
+func (c *columnReader) mayWait() bool {
+	_, isStreamed := c.values.(*streamedValues)
+	return (c.left == 0 || isStreamed || c.leaf.MaxRep > 0) && (c.in.more() || c.putOff != nil)
 }
 
 // finish checks that the row group's last row was the column's too.
@@ -67,6 +78,9 @@ func (c *columnReader) skip(rows int64) error {
 	if rows == 0 {
 		return nil
 	}
+	shared := c.row // Other columns are skipping other rows.
+	c.row = &rowSize{limit: shared.limit}
+	defer func() { c.row = shared }()
 	skipPages := c.nextPage
 	if c.leaf.MaxRep > 0 {
 		skipPages = c.skipLists
@@ -80,7 +94,7 @@ func (c *columnReader) skip(rows int64) error {
 			return err
 		}
 		if c.skipper() == nil || c.leaf.MaxRep > 0 {
-			const room = 1 << 20
+			const room = 256 << 10
 			step, _ = fit(func(_, rows int) int { return c.sizeOf(rows, room) }, 0, step, room)
 		} else {
 			step = int(min(rows, int64(c.left)))
@@ -231,6 +245,13 @@ func (c *columnReader) advance() error {
 	return nil
 }
 
+func (c *columnReader) readAudited(dst *columnar.Column, rows int) error {
+	if err := c.read(dst, rows); err != nil || c.auditor == nil {
+		return err
+	}
+	return c.auditor.check(dst, rows)
+}
+
 // read appends as many rows as ready allowed, or fewer.
 func (c *columnReader) read(dst *columnar.Column, rows int) error {
 	if c.leaf.MaxRep == 0 {
@@ -299,7 +320,7 @@ func (c *columnReader) readLevels(n int) (nulls []byte, present int, err error) 
 
 func (c *columnReader) readSlots(dst *columnar.Column, n int) error {
 	err := c.decodeSlots(dst, n)
-	if err == nil && c.left == 0 && c.exact && hasLeftOver(c.values) {
+	if err == nil && c.left == 0 && c.exact && !(c.spareBlock && c.values == values(&c.dictionary)) && hasLeftOver(c.values) {
 		return errLeftOver
 	}
 	return err

@@ -2,10 +2,12 @@ package planner
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/data/parquet"
 	"lockstep/internal/data/table"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
@@ -60,7 +62,7 @@ func (t *Table) choose(ctx context.Context, in *table.Table, whole *columnar.Sch
 		return err
 	}
 	t.Rows, t.RowBytes, t.Columns, t.Pruned = in.Rows, in.Bytes/float64(max(in.Rows, 1)), float64(len(in.Schema.Leaves)), in.Pruned > 0
-	t.Estimated, t.Fields = in.IsText(), make([]field, len(fields))
+	t.Skips, t.Estimated, t.Fields = t.Pruned, in.IsText(), make([]field, len(fields))
 	for i, f := range in.Schema.Fields {
 		if f.Nested {
 			t.Fields[i].Nested = f.End - f.First
@@ -132,6 +134,12 @@ func (t *Table) codes(field int) []columnar.Code {
 // columns too, unless most files are small. Local files are in the kernel's cache as it is.
 func (t *Table) prefetches() bool {
 	return (!t.Partial || 2*t.SmallFiles > len(t.Catalog.Files)) && len(t.Catalog.Files) > 0 && strings.HasPrefix(t.Catalog.Files[0].URL, "s3://")
+}
+
+// readersFor returns how many readers of it can share some room for pages, and each still hold those of all its columns.
+func (t *Table) readersFor(room int) float64 {
+	group := t.RowBytes * float64(t.Rows) / float64(max(len(t.Catalog.Groups), 1))
+	return max(math.Floor(float64(room)/max(min(group, t.Columns*parquet.UsualPages), 1)), 1)
 }
 
 // requests returns the least that it takes to read so many of its rows.

@@ -17,7 +17,7 @@ func (p *parser) call() *term {
 	t := term{kind: functionTerm, at: name.at, text: columnar.LowerName(name.text)}
 	switch name.key {
 	case "exists":
-		return term{kind: subqueryTerm, text: existsSubquery, at: t.at, query: parenthesized(p, p.query)}.over()
+		return term{kind: subqueryTerm, text: existsSubquery, at: t.at, query: p.enclosedQuery()}.over()
 	case "grouping", "grouping_id":
 		return term{kind: groupingTerm, at: t.at}.over(parenthesized(p, p.expressions)...)
 	case "cast", "try_cast":
@@ -61,6 +61,9 @@ func (p *parser) method(first *term) *term {
 	}
 	rest := parenthesized(p, p.arguments)
 	t := function(name.at, name.key, append([]*term{first}, rest...)...)
+	if name.key == "ifnull" && len(rest) == 1 { // DuckDB names its column so.
+		t.text = "coalesce"
+	}
 	if first.kind == nameTerm {
 		return t.spelledAs(first, ".", identifier(name.key), "(", rest, ")")
 	}
