@@ -31,8 +31,9 @@ type Reply struct {
 // does not know. The Query follows the requests and its answer follows the replies, so a call that is still
 // open when it is listed as unknown has lost one of the two.
 //
-// Or one of them is only late, after a change of route. So a request that is sent again has a new number, and only the
-// reply to that ends the call. The server takes no number twice, and none that a Query has passed. So no request is handled after its reply has been taken.
+// Or one of them is only late, after a change of route. So a request that is sent again has a new number, and the server takes
+// no number twice, and none that a Query has passed. A call ends only once the server is through with its last number: it has
+// answered that, or listed it as unknown. So no request is handled after its call has returned a reply.
 type caller struct {
 	*endpoint
 	lanes       *lanes
@@ -44,12 +45,20 @@ type caller struct {
 
 // callsTo is the calls to one rank.
 type callsTo struct {
-	open      map[uint32]*parcel // their requests, by the number in their CallID
-	calls     uint32             // the latest of those numbers
-	sent      map[uint32]uint32  // those numbers, by the one under which each request was last sent
-	last      uint32             // the latest under which any was
-	cancelled bool               // a Cancel has been sent, and may have been lost
+	open      map[uint32]*openCall // by the number in their CallID
+	calls     uint32               // the latest of those numbers
+	sent      map[uint32]uint32    // those numbers, by each one under which their request was sent
+	last      uint32               // the latest under which any was
+	cancelled bool                 // a Cancel has been sent, and may have been lost
 	queryAt   time.Duration
+}
+
+// An openCall has its request, whose Call is the number of the last sending.
+type openCall struct {
+	parcel
+	earlier []uint32 // the numbers of the other sendings
+	// early is the reply to one of those, if it has come.
+	early *Reply
 }
 
 func newCaller(e *endpoint, ls *lanes) caller {
@@ -59,30 +68,35 @@ func newCaller(e *endpoint, ls *lanes) caller {
 func (c *caller) call(to wire.Rank, request []byte, sum uint64) CallID {
 	s := &c.servers[to]
 	if s.open == nil {
-		s.open, s.sent, s.queryAt = map[uint32]*parcel{}, map[uint32]uint32{}, c.now+c.queryGap()
+		s.open, s.sent, s.queryAt = map[uint32]*openCall{}, map[uint32]uint32{}, c.now+c.queryGap()
 		c.awaited++
 	}
 	s.calls++
-	id, p := CallID{to, s.calls}, &parcel{CallFrame: wire.CallFrame{Kind: wire.Request, Sum: c.callSum(sum), Payload: request}, to: to}
+	id, p := CallID{to, s.calls}, &openCall{parcel: parcel{CallFrame: wire.CallFrame{Kind: wire.Request, Sum: c.callSum(sum), Payload: request}, to: to}}
 	p.onSend = func() {
-		delete(s.sent, p.Call)
+		if p.Call != 0 {
+			p.earlier = append(p.earlier, p.Call)
+		}
 		s.last++
 		p.Call, s.sent[s.last] = s.last, id.Number
 	}
 	s.open[id.Number] = p
-	c.lanes.add(p)
+	c.lanes.add(&p.parcel)
 	return id
 }
 
 // end forgets a call, and returns its request, or nil if it had ended before.
-func (c *caller) end(id CallID) *parcel {
+func (c *caller) end(id CallID) *openCall {
 	s := &c.servers[id.To]
 	request := s.open[id.Number]
 	if request == nil {
 		return nil
 	}
-	c.lanes.withdraw(request)
+	c.lanes.withdraw(&request.parcel)
 	delete(s.sent, request.Call)
+	for _, number := range request.earlier {
+		delete(s.sent, number)
+	}
 	if delete(s.open, id.Number); len(s.open) == 0 {
 		s.open, s.sent = nil, nil
 		c.awaited--
@@ -98,15 +112,30 @@ func (c *caller) cancel(id CallID) {
 }
 
 func (c *caller) onReply(f *wire.Frame, sum uint64) {
-	reply := f.Call()
-	switch id := (CallID{f.From.Rank, c.servers[f.From.Rank].sent[reply.Call]}); {
-	case f.Attempt != c.here.attempt || c.end(id) == nil:
-	case reply.Sum != c.callSum(sum):
-		c.fail(&Failure{Diverged: true, Reason: fmt.Sprintf("%v changed a reply to rank %d after its handler had returned it", f.From, c.Self.Rank)})
-	default:
-		c.Replies = append(c.Replies, Reply{id, reply.Payload, reply.Flags.Has(wire.Stateful)})
-		c.recordOnce(event.Used, f, "")
+	s, frame := &c.servers[f.From.Rank], f.Call()
+	call := s.open[s.sent[frame.Call]]
+	if f.Attempt != c.here.attempt || call == nil {
+		return
 	}
+	reply := Reply{CallID{f.From.Rank, s.sent[frame.Call]}, frame.Payload, frame.Flags.Has(wire.Stateful)}
+	if frame.Sum != c.callSum(sum) {
+		c.end(reply.CallID)
+		c.fail(&Failure{Diverged: true, Reason: fmt.Sprintf("%v changed a reply to rank %d after its handler had returned it", f.From, c.Self.Rank)})
+		return
+	}
+	c.recordOnce(event.Used, f, "")
+	// A request that waits to be sent again has been listed as unknown.
+	if frame.Call == call.Call || call.place != nil {
+		c.deliver(reply)
+	} else if call.early == nil {
+		call.early = new(reply)
+		c.query(f.From.Rank)
+	}
+}
+
+func (c *caller) deliver(r Reply) {
+	c.end(r.CallID)
+	c.Replies = append(c.Replies, r)
 }
 
 // query tells a rank which calls are still wanted, and so asks which of them it lacks.
@@ -117,7 +146,9 @@ func (c *caller) query(to wire.Rank) {
 	}
 	q := wire.CallFrame{Kind: wire.Query, Flags: wire.Merge, Call: s.last}
 	for _, number := range slices.Sorted(maps.Keys(s.sent)) {
-		q.Payload = wire.AppendCall(q.Payload, number)
+		if s.open[s.sent[number]].Call == number {
+			q.Payload = wire.AppendCall(q.Payload, number)
+		}
 	}
 	s.queryAt = c.now + c.queryGap()
 	c.emitCall(to, q)
@@ -132,8 +163,13 @@ func (c *caller) onUnknown(f *wire.Frame) {
 		c.query(f.From.Rank)
 	}
 	for _, number := range unknown.Listed() {
-		if s := &c.servers[f.From.Rank]; s.sent[number] != 0 {
-			c.lanes.add(s.open[s.sent[number]])
+		s := &c.servers[f.From.Rank]
+		switch call := s.open[s.sent[number]]; {
+		case call == nil || call.Call != number:
+		case call.early != nil:
+			c.deliver(*call.early)
+		default:
+			c.lanes.add(&call.parcel)
 		}
 	}
 }
@@ -144,8 +180,9 @@ func (c *caller) restart(to wire.Rank) {
 	s.last = 0
 	clear(s.sent)
 	for _, number := range slices.Sorted(maps.Keys(s.open)) {
-		s.open[number].Call = 0
-		c.lanes.queue(s.open[number])
+		call := s.open[number]
+		call.Call, call.earlier, call.early = 0, nil, nil
+		c.lanes.queue(&call.parcel)
 	}
 }
 

@@ -347,3 +347,22 @@ func TestNoCallPassesBetweenTwoHistoriesOfAJob(t *testing.T) {
 		}
 	}
 }
+
+func TestACallReturnsThoughEveryReplyIsOvertaken(t *testing.T) {
+	job := servingJob(2)
+	caller, server := job[0], job[1]
+	call(caller, 1, []byte("a"))
+	var slow []wire.Frame
+	for range 2 {
+		settle(job...)
+		echoAll(server)
+		slow, server.Frames = append(slow, server.Frames...), nil
+		caller.Lost(1)
+		settle(job...)
+	}
+	echoAll(server)
+	server.Frames = slow[:1]
+	if settle(job...); len(caller.Replies) != 1 || len(server.Requests) > 0 {
+		t.Errorf("after the first reply, the caller has %v, and the server %d more requests", caller.Replies, len(server.Requests))
+	}
+}

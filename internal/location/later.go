@@ -94,7 +94,7 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 	later, err := f.replaces.hasWorkOf(ctx, heldUp, f.moved)
 	var rival *Owner
 	if !later && err == nil {
-		rival, err = f.laterCommand(ctx, earliest.Add(-time.Since(f.given)))
+		rival, err = f.laterCommand(ctx, period{earliest.Add(-time.Since(f.given)), marked})
 	}
 	switch {
 	case later, f.wasMovedIn(period{marked.Add(-age), marked}, same), rival != nil && rival.Clock == f.Clock:
@@ -108,11 +108,14 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 }
 
 // laterCommand returns the claim of a job that has saved a round, and whose command may have been given after this one.
-// That is among those that the store has dated since a time at which this command may have been given. Only one of the same clock can show otherwise.
-func (f *Found) laterCommand(ctx context.Context, since time.Time) (*Owner, error) {
+// That is among those that the store has dated from the earliest time at which this command may have been given to its mark.
+// Only one of the same clock can show otherwise.
+func (f *Found) laterCommand(ctx context.Context, p period) (*Owner, error) {
 	for n := lastClaim(f.replaces.objects); n > 0; n-- {
-		if _, to, err := store.WrittenBetween(ctx, f.Store, claimKey(n)); err != nil || to.Before(since) {
+		if from, to, err := store.WrittenBetween(ctx, f.Store, claimKey(n)); err != nil || to.Before(p.since) {
 			return nil, unlessNotFound(err)
+		} else if from.After(p.until) {
+			continue
 		}
 		other, err := readClaim(ctx, f.Store, n)
 		if errors.Is(err, errDamaged) || err == nil && other.Clock == f.Clock && !(period{f.given, time.Now()}).has(time.Unix(0, other.Given)) {

@@ -189,18 +189,27 @@ func TestAJobOutlastsAnExpiryThatLeavesAnOlderClaim(t *testing.T) {
 type inWholeSeconds struct {
 	store.Store
 	second time.Time
+	// ahead is by how much the earlier job's objects are dated later.
+	ahead time.Duration
 }
 
-func (s inWholeSeconds) WrittenBetween(context.Context, string) (from, to time.Time, _ error) {
+func (s inWholeSeconds) WrittenBetween(_ context.Context, key string) (from, to time.Time, _ error) {
+	if !strings.Contains(key, "in-use") {
+		s.second = s.second.Add(s.ahead)
+	}
 	return s.second, s.second.Add(time.Second), nil
 }
 
 func TestAnOverwriteIsRefusedIfOnlyAnotherMachinesClockCallsItTheLater(t *testing.T) {
-	for _, isElsewhere := range []bool{false, true} {
-		s, other, own := inWholeSeconds{newBucket(), time.Now()}, submission("other", false), submission("own", true)
+	for _, c := range []struct {
+		isElsewhere bool
+		ahead       time.Duration
+		isRefused   bool
+	}{{false, 0, false}, {true, 0, true}, {true, time.Hour, false}} {
+		s, other, own := inWholeSeconds{newBucket(), time.Now(), c.ahead}, submission("other", false), submission("own", true)
 		other.Given = time.Now().Add(-time.Minute)
 		found, err := location.Submit(t.Context(), s, other)
-		if noError(t, err); isElsewhere {
+		if noError(t, err); c.isElsewhere {
 			found.Clock = "a slow one"
 		}
 		noError(t, found.Begin(t.Context(), noPlan))
@@ -208,8 +217,8 @@ func TestAnOverwriteIsRefusedIfOnlyAnotherMachinesClockCallsItTheLater(t *testin
 		own.Given = time.Now()
 		found, err = location.Submit(t.Context(), s, own)
 		noError(t, err)
-		if err := found.Begin(t.Context(), noPlan); (err != nil) != isElsewhere || isElsewhere && !strings.Contains(err.Error(), "run the command again") {
-			t.Errorf("with another clock: %t, it ends with %v", isElsewhere, err)
+		if err := found.Begin(t.Context(), noPlan); (err != nil) != c.isRefused || c.isRefused && !strings.Contains(err.Error(), "run the command again") {
+			t.Errorf("with %+v, it ends with %v", c, err)
 		}
 	}
 }

@@ -10,6 +10,8 @@ An `--overwrite` that was held up replaced the committed output of a later one f
 
 **Why this had been rejected.** To refuse in doubt would have refused any overwrite that follows a short job at once, as in a loop. That holds only if every claim is doubted.
 
+**A first fix** also doubted claims that the store dates in the future, as after a restore, and so refused every try until then. An independent test of it found that. Those are now passed over.
+
 **Cost.** One field. A command is refused needlessly if another machine, or another container, has claimed the location and finished within the two seconds before it.
 
 **Test.** `TestAnOverwriteIsRefusedIfOnlyAnotherMachinesClockCallsItTheLater` in `internal/location`. It replaces a script that allowed either order.
