@@ -31,9 +31,9 @@ type Reply struct {
 // does not know. The Query follows the requests and its answer follows the replies, so a call that is still
 // open when it is listed as unknown has lost one of the two.
 //
-// Or one of them is only late, after a change of route. So a request that is sent again has a new number, and the server takes
-// no number twice, and none that a Query has passed. A call ends only once the server is through with its last number: it has
-// answered that, or listed it as unknown. So no request is handled after its call has returned a reply.
+// Or one of them is only late, after a change of route. So each sending of a request has its own number, which the server takes
+// only once. Any sending may bring the reply, but the call ends only once the server is through with all of them: it has answered
+// each, or said that it will never take it. So no request is handled after its call has returned a reply.
 type caller struct {
 	*endpoint
 	lanes       *lanes
@@ -47,7 +47,7 @@ type caller struct {
 type callsTo struct {
 	open      map[uint32]*openCall // by the number in their CallID
 	calls     uint32               // the latest of those numbers
-	sent      map[uint32]uint32    // those numbers, by each one under which their request was sent
+	sent      map[uint32]uint32    // those numbers, by those of their sendings
 	last      uint32               // the latest under which any was
 	cancelled bool                 // a Cancel has been sent, and may have been lost
 	queryAt   time.Duration
@@ -56,9 +56,9 @@ type callsTo struct {
 // An openCall has its request, whose Call is the number of the last sending.
 type openCall struct {
 	parcel
-	earlier []uint32 // the numbers of the other sendings
-	// early is the reply to one of those, if it has come.
-	early *Reply
+	// sendings has the numbers of those that the server may not be through with.
+	sendings []uint32
+	reply    *Reply // nil until one has come
 }
 
 func newCaller(e *endpoint, ls *lanes) caller {
@@ -74,11 +74,8 @@ func (c *caller) call(to wire.Rank, request []byte, sum uint64) CallID {
 	s.calls++
 	id, p := CallID{to, s.calls}, &openCall{parcel: parcel{CallFrame: wire.CallFrame{Kind: wire.Request, Sum: c.callSum(sum), Payload: request}, to: to}}
 	p.onSend = func() {
-		if p.Call != 0 {
-			p.earlier = append(p.earlier, p.Call)
-		}
 		s.last++
-		p.Call, s.sent[s.last] = s.last, id.Number
+		p.Call, p.sendings, s.sent[s.last] = s.last, append(p.sendings, s.last), id.Number
 	}
 	s.open[id.Number] = p
 	c.lanes.add(&p.parcel)
@@ -93,8 +90,7 @@ func (c *caller) end(id CallID) *openCall {
 		return nil
 	}
 	c.lanes.withdraw(&request.parcel)
-	delete(s.sent, request.Call)
-	for _, number := range request.earlier {
+	for _, number := range request.sendings {
 		delete(s.sent, number)
 	}
 	if delete(s.open, id.Number); len(s.open) == 0 {
@@ -105,37 +101,41 @@ func (c *caller) end(id CallID) *openCall {
 }
 
 func (c *caller) cancel(id CallID) {
-	if request := c.end(id); request != nil && request.Call != 0 {
-		c.servers[id.To].cancelled = true
-		c.emitCall(id.To, wire.CallFrame{Kind: wire.Cancel, Flags: wire.Merge, Call: request.Call})
+	if request := c.end(id); request != nil {
+		for _, number := range request.sendings {
+			c.servers[id.To].cancelled = true
+			c.emitCall(id.To, wire.CallFrame{Kind: wire.Cancel, Flags: wire.Merge, Call: number})
+		}
 	}
 }
 
 func (c *caller) onReply(f *wire.Frame, sum uint64) {
 	s, frame := &c.servers[f.From.Rank], f.Call()
-	call := s.open[s.sent[frame.Call]]
-	if f.Attempt != c.here.attempt || call == nil {
-		return
-	}
-	reply := Reply{CallID{f.From.Rank, s.sent[frame.Call]}, frame.Payload, frame.Flags.Has(wire.Stateful)}
-	if frame.Sum != c.callSum(sum) {
-		c.end(reply.CallID)
+	id := CallID{f.From.Rank, s.sent[frame.Call]}
+	call := s.open[id.Number]
+	switch {
+	case f.Attempt != c.here.attempt || call == nil:
+	case frame.Sum != c.callSum(sum):
+		c.end(id)
 		c.fail(&Failure{Diverged: true, Reason: fmt.Sprintf("%v changed a reply to rank %d after its handler had returned it", f.From, c.Self.Rank)})
-		return
-	}
-	c.recordOnce(event.Used, f, "")
-	// A request that waits to be sent again has been listed as unknown.
-	if frame.Call == call.Call || call.place != nil {
-		c.deliver(reply)
-	} else if call.early == nil {
-		call.early = new(reply)
-		c.query(f.From.Rank)
+	case call.reply != nil:
+		c.settle(call, frame.Call)
+	default:
+		c.recordOnce(event.Used, f, "")
+		c.lanes.withdraw(&call.parcel)
+		call.reply = &Reply{id, frame.Payload, frame.Flags.Has(wire.Stateful)}
+		c.settle(call, frame.Call)
+		c.askToClose(id.To, call.sendings)
 	}
 }
 
-func (c *caller) deliver(r Reply) {
-	c.end(r.CallID)
-	c.Replies = append(c.Replies, r)
+// settle notes that the server is through with a sending of a call that has its reply, and ends the call if that was the last.
+func (c *caller) settle(call *openCall, number uint32) {
+	delete(c.servers[call.to].sent, number)
+	if call.sendings = slices.DeleteFunc(call.sendings, func(n uint32) bool { return n == number }); len(call.sendings) == 0 {
+		c.end(call.reply.CallID)
+		c.Replies = append(c.Replies, *call.reply)
+	}
 }
 
 // query tells a rank which calls are still wanted, and so asks which of them it lacks.
@@ -145,17 +145,31 @@ func (c *caller) query(to wire.Rank) {
 		return
 	}
 	q := wire.CallFrame{Kind: wire.Query, Flags: wire.Merge, Call: s.last}
+	var answered []uint32
 	for _, number := range slices.Sorted(maps.Keys(s.sent)) {
-		if s.open[s.sent[number]].Call == number {
-			q.Payload = wire.AppendCall(q.Payload, number)
+		q.Payload = wire.AppendCall(q.Payload, number)
+		if s.open[s.sent[number]].reply != nil {
+			answered = append(answered, number)
 		}
 	}
 	s.queryAt = c.now + c.queryGap()
 	c.emitCall(to, q)
+	c.askToClose(to, answered)
+}
+
+// askToClose tells a rank not to begin some sendings, whose calls have their replies.
+func (c *caller) askToClose(to wire.Rank, sendings []uint32) {
+	q := wire.CallFrame{Kind: wire.Query, Flags: wire.Merge | wire.Fin}
+	for _, number := range sendings {
+		q.Payload = wire.AppendCall(q.Payload, number)
+	}
+	if q.Payload != nil {
+		c.emitCall(to, q)
+	}
 }
 
 func (c *caller) onUnknown(f *wire.Frame) {
-	unknown := f.Call()
+	s, unknown := &c.servers[f.From.Rank], f.Call()
 	if f.Attempt != c.here.attempt {
 		return
 	}
@@ -163,12 +177,11 @@ func (c *caller) onUnknown(f *wire.Frame) {
 		c.query(f.From.Rank)
 	}
 	for _, number := range unknown.Listed() {
-		s := &c.servers[f.From.Rank]
 		switch call := s.open[s.sent[number]]; {
-		case call == nil || call.Call != number:
-		case call.early != nil:
-			c.deliver(*call.early)
-		default:
+		case call == nil:
+		case call.reply != nil && unknown.Flags.Has(wire.Fin):
+			c.settle(call, number)
+		case call.reply == nil && call.Call == number: // The answer says nothing of a sending that left after the Query.
 			c.lanes.add(&call.parcel)
 		}
 	}
@@ -181,7 +194,7 @@ func (c *caller) restart(to wire.Rank) {
 	clear(s.sent)
 	for _, number := range slices.Sorted(maps.Keys(s.open)) {
 		call := s.open[number]
-		call.Call, call.earlier, call.early = 0, nil, nil
+		call.sendings, call.reply = nil, nil
 		c.lanes.queue(&call.parcel)
 	}
 }

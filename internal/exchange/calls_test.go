@@ -366,3 +366,32 @@ func TestACallReturnsThoughEveryReplyIsOvertaken(t *testing.T) {
 		t.Errorf("after the first reply, the caller has %v, and the server %d more requests", caller.Replies, len(server.Requests))
 	}
 }
+
+func TestACallReturnsThoughEveryRequestIsOvertaken(t *testing.T) {
+	job := servingJob(2)
+	caller, server := job[0], job[1]
+	call(caller, 1, []byte("a"))
+	var slow []wire.Frame
+	for range 3 {
+		caller.Lost(1)
+		caller.Flush()
+		for _, f := range caller.Frames {
+			if f.Kind == wire.Request {
+				slow = append(slow, f)
+			} else {
+				server.Receive(f, 0)
+			}
+		}
+		for _, f := range server.Frames {
+			caller.Frames = nil
+			caller.Receive(f, 0)
+		}
+		server.Frames = nil
+	}
+	caller.Frames = slow[:1:1]
+	_, first := converse(job...)
+	caller.Frames = slow[1:]
+	if _, later := converse(job...); len(slow) != 3 || first != 1 || later != 0 || len(caller.Replies) != 1 {
+		t.Errorf("of %d sendings, the first is handled %d times and the others %d, and the caller has %v", len(slow), first, later, caller.Replies)
+	}
+}

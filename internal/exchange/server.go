@@ -174,13 +174,17 @@ func (s *server) onCancel(f *wire.Frame) {
 func (s *server) onQuery(f *wire.Frame) {
 	from, query := f.From.Rank, f.Call()
 	wanted := query.Listed()
-	s.callers[from].spent.addUpTo(callKey{f.Attempt, query.Call})
+	spent, closes := &s.callers[from].spent, query.Flags&wire.Fin
+	spent.addAllBut(callKey{f.Attempt, query.Call}, wanted)
 	s.cancelIf(from, func(k callKey) bool {
 		_, listed := slices.BinarySearch(wanted, k.number)
 		return k.attempt == f.Attempt && k.number <= query.Call && !listed
 	})
 	var unknown []byte
 	for _, number := range wanted {
+		if closes != 0 {
+			spent.add(callKey{f.Attempt, number})
+		}
 		if s.callers[from].known[callKey{f.Attempt, number}] == nil {
 			unknown = wire.AppendCall(unknown, number)
 		}
@@ -188,7 +192,7 @@ func (s *server) onQuery(f *wire.Frame) {
 	switch {
 	case unknown == nil:
 	case s.serves(f.Attempt):
-		s.emitCall(from, wire.CallFrame{Kind: wire.Unknown, Payload: unknown})
+		s.emitCall(from, wire.CallFrame{Kind: wire.Unknown, Flags: closes, Payload: unknown})
 	default:
 		s.miss(f) // There may still be no room for them.
 	}

@@ -1,9 +1,9 @@
 package exchange
 
-import "maps"
+import "slices"
 
-// spentNumbers are those of one caller's requests that the server will not take, or not again. A caller
-// leaves out no number, so few lie above the floor: only until a late request comes, or a Query after a lost one.
+// spentNumbers are those of one caller's requests that the server will not take, or not again. A caller leaves
+// out no number, so few lie above the floor: only until a late request comes, or the call of a lost one ends.
 type spentNumbers struct {
 	// floor is the last of the unbroken run. Those of earlier attempts are all spent, since the caller has left them.
 	floor callKey
@@ -18,12 +18,15 @@ func (s *spentNumbers) has(k callKey) bool {
 }
 
 func (s *spentNumbers) add(k callKey) {
-	s.addUpTo(callKey{attempt: k.attempt})
+	if s.floor.attempt.Before(k.attempt) {
+		*s = spentNumbers{floor: callKey{attempt: k.attempt}}
+	}
 	switch {
 	case s.has(k):
 	case k.number == s.floor.number+1:
-		s.floor = k
-		s.closeUp()
+		for s.floor = k; s.above[s.floor.number+1]; s.floor.number++ {
+			delete(s.above, s.floor.number+1)
+		}
 	case s.above == nil:
 		s.above = map[uint32]bool{k.number: true}
 	default:
@@ -31,20 +34,12 @@ func (s *spentNumbers) add(k callKey) {
 	}
 }
 
-func (s *spentNumbers) addUpTo(k callKey) {
-	switch {
-	case s.floor.attempt.Before(k.attempt):
-		*s = spentNumbers{floor: k}
-	case s.floor.attempt == k.attempt && s.floor.number < k.number:
-		s.floor = k
-		maps.DeleteFunc(s.above, func(number uint32, _ bool) bool { return number <= k.number })
-		s.closeUp()
-	}
-}
-
-func (s *spentNumbers) closeUp() {
-	for s.above[s.floor.number+1] {
-		s.floor.number++
-		delete(s.above, s.floor.number)
+// addAllBut adds the numbers up to last, except some, which are sorted.
+func (s *spentNumbers) addAllBut(last callKey, except []uint32) {
+	s.add(callKey{attempt: last.attempt})
+	for number := s.floor.number; s.floor.attempt == last.attempt && number < last.number; number++ {
+		if _, excepted := slices.BinarySearch(except, number+1); !excepted {
+			s.add(callKey{last.attempt, number + 1})
+		}
 	}
 }

@@ -8,7 +8,8 @@ package wire
 //	Request  has request number Call.
 //	Reply    has its reply.
 //	Cancel   says that the caller no longer wants that.
-//	Query    lists which of its requests up to number Call the caller still wants. The server takes none of those any more.
+//	Query    lists which of its requests up to number Call the caller still wants. The server takes no others of those any more.
+//	         With Fin it lists requests that the server must not begin any more. Its Unknown has Fin too.
 //	Unknown  answers a Query, and lists those for which the server has no request and no unsent reply.
 //	         With Retransmit it lists nothing, and asks for a Query.
 type CallFrame struct {

@@ -30,8 +30,8 @@ import (
 //	Request   Call        Marker   Offset             request    AckRequest, Merge
 //	Reply     Call        Marker   Offset             reply      AckRequest, Merge, Stateful
 //	Cancel    Call                                               Merge
-//	Query     Call        Marker   Offset             calls      AckRequest, Merge
-//	Unknown                        Offset             calls      Retransmit
+//	Query     Call        Marker   Offset             calls      AckRequest, Merge, Fin
+//	Unknown                                           calls      Retransmit, Fin
 //
 //	Of a link, in link.go:
 //	Ping
