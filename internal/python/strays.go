@@ -91,8 +91,8 @@ func (d declaredFiles) directories() map[string]bool {
 	all := map[string]bool{}
 	for _, f := range d.files {
 		for directory := path.Dir(f.Name); path.IsAbs(directory) && !all[directory]; directory = path.Dir(directory) {
-			real := store.Canonical(directory) + "/"
-			if directory != path.Dir(f.Name) && !slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(real, root) }) {
+			resolved := store.Canonical(directory) + "/"
+			if directory != path.Dir(f.Name) && !slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(resolved, root) }) {
 				break
 			}
 			all[directory] = true
