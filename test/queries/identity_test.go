@@ -42,8 +42,8 @@ func TestExpressionsThatDifferAreNotTakenForOne(t *testing.T) {
 
 func TestAnExpressionIsTheSameHoweverItIsSpelled(t *testing.T) {
 	withTables(t, tagged, func(j judge) {
-		j.answersEach(t, twoRanks, `SELECT st.DP AS a, count(*) AS n FROM t GROUP BY st.dp
-			SELECT 0 = ANY(l[:1]) AS has, count(*) AS n FROM t GROUP BY 0 = any( L[:1] )
+		j.answers(t, "SELECT st.DP, count(*) FROM t GROUP BY st.dp", "SELECT st.dp, count(*) FROM t GROUP BY ALL") // DuckDB wants one spelling.
+		j.answersEach(t, twoRanks, `SELECT 0 = ANY(l[:1]) AS has, count(*) AS n FROM t GROUP BY 0 = any( L[:1] )
 			SELECT DISTINCT 7 = ANY(l) AS has FROM t ORDER BY 7 = ANY(l)
 			SELECT (SELECT max(name) FROM u WHERE u.id = t.k) AS g, count(*) AS n FROM t GROUP BY (select max(name) from u /* again */ where u.id=t.k)
 			SELECT 1 AS version, k, lag(count(*), 1) OVER (ORDER BY k) AS before, k::TINYINT + 1 AS next FROM t GROUP BY 1, 2
