@@ -28,6 +28,7 @@ type fetcher struct {
 	window, waste int64
 	least         int64 // of a column's window: see leastWindow
 	atOnce        int   // columns that wait for the store together
+	lateBytes     int64 // of a part that is late, at most
 	waitBytes     int64 // see ReadOptions
 	exact         bool  // see ReadOptions
 	// spare is the window that each column may have in the room which the pages leave. Only the Reader's columns use it.
@@ -39,6 +40,7 @@ const (
 	cheapFetch     = 512 << 10      // costs about as much in waiting as in bytes, so is not worth avoiding
 	leastHop       = cheapFetch / 8 // a smaller page is never worth a request to pass over
 	windowsAtOnce  = 4              // of one column: one in hand, one on its way, and the first of the next row groups
+	latePart       = 4              // of the room for pages is what streams would take beside it, for windows and arriving pages
 	largestIndexes = 16 << 20
 	// These are for ReadOptions.Near.
 	nearWindow, nearColumnWindow = 2 << 20, 512 << 10
@@ -70,6 +72,7 @@ type part struct {
 	end     int        // the group after it
 	blocks  []response // in the order of the file
 	held    bool       // its blocks are the File's
+	late    bool       // they are more than a window, and so are not fetched ahead
 	streams []*pageStream
 }
 
@@ -106,23 +109,48 @@ func (f *fetcher) startPart(group int) future[*part] {
 			return &part{end: group + 1, blocks: f.file.held, held: true}, nil
 		}
 		whole, end := f.wholeGroups(group)
-		if end == group {
-			return f.streamGroup(group)
+		p := &part{late: end == group}
+		if p.late {
+			if whole, end = f.smallChunks(g), group+1; whole.size() == 0 {
+				return f.streamGroup(group)
+			}
 		}
-		p := &part{end: end, blocks: []response{{span: whole}}}
-		if f.exact {
+		if p.end, p.blocks = end, []response{{span: whole}}; f.exact {
 			p.blocks = f.runs(f.file.Groups[group:end])
 		}
-		var requests errgroup.Group
-		requests.SetLimit(f.atOnce)
-		for i := range p.blocks {
-			requests.Go(func() (err error) {
-				p.blocks[i].data, err = f.file.fetch(f.ctx, p.blocks[i].span)
-				return err
-			})
+		if p.late {
+			return p, nil
 		}
-		return p, requests.Wait()
+		return p, f.fetchBlocks(p)
 	})
+}
+
+func (f *fetcher) fetchBlocks(p *part) error {
+	var requests errgroup.Group
+	requests.SetLimit(f.atOnce)
+	for i := range p.blocks {
+		requests.Go(func() (err error) {
+			p.blocks[i].data, err = f.file.fetch(f.ctx, p.blocks[i].span)
+			return err
+		})
+	}
+	return requests.Wait()
+}
+
+// smallChunks returns where the chosen columns of a row group are, if they are not worth a request each and fit in lateBytes together.
+func (f *fetcher) smallChunks(g *Group) (whole span) {
+	for _, leaf := range f.leaves {
+		whole = whole.cover(g.chunk(leaf).span)
+	}
+	from, to, bytes := f.wanted(g)
+	fetched := bytes
+	if !f.exact {
+		fetched = whole.size()
+	}
+	if fetched > min(f.lateBytes, 2*leastHop*int64(len(f.leaves)), 2*g.portion(bytes, to-from)+f.waste) {
+		return span{}
+	}
+	return whole
 }
 
 // runs returns an empty response for each run of chosen columns that lie side by side.

@@ -14,6 +14,7 @@ type columnReader struct {
 	leaf        *columnar.Leaf
 	chunk       *chunk
 	in          *pageStream
+	toSkip      int64 // rows, after seek
 	unopened    int64 // slots in later pages, at most
 	dictionary  dictionaryValues
 	putOff      *laterPage // the dictionary's, until a page needs it
@@ -74,21 +75,28 @@ func (c *columnReader) finish() error {
 	return errors.New("there are more rows than the footer says")
 }
 
-func (c *columnReader) skip(rows int64) error {
-	if rows == 0 {
+// seek opens the page that has the row after so many, and leaves the rest of those to skip.
+func (c *columnReader) seek(rows int64) error {
+	if c.toSkip = rows; rows == 0 {
 		return nil
 	}
-	shared := c.row // Other columns are skipping other rows.
-	c.row = &rowSize{limit: shared.limit}
-	defer func() { c.row = shared }()
-	skipPages := c.nextPage
+	defer c.skipAlone()()
 	if c.leaf.MaxRep > 0 {
-		skipPages = c.skipLists
+		return c.skipLists(&c.toSkip)
 	}
-	if err := skipPages(&rows); err != nil {
-		return err
-	}
-	for rows > 0 {
+	return c.nextPage(&c.toSkip)
+}
+
+// skipAlone gives the column a rowSize of its own, since others are skipping other rows.
+func (c *columnReader) skipAlone() (end func()) {
+	shared := c.row
+	c.row = &rowSize{limit: shared.limit}
+	return func() { c.row = shared }
+}
+
+func (c *columnReader) skip() error {
+	defer c.skipAlone()()
+	for rows := c.toSkip; rows > 0; {
 		step, err := c.ready(int(min(rows, 4096)))
 		if err != nil {
 			return err

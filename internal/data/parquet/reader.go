@@ -115,7 +115,7 @@ func (f *File) read(ctx context.Context, from, to int64, leaves []int, o ReadOpt
 	}
 	r.fetcher.least, r.fetcher.atOnce = leastWindow(len(leaves), o.room(len(leaves))), columnsAtOnce(o.room(len(leaves)))
 	if !o.Near {
-		r.fetcher.waitBytes = int64(o.WaitBytes)
+		r.fetcher.waitBytes, r.fetcher.lateBytes = int64(o.WaitBytes), int64(min(o.PageBytes, o.room(len(leaves)))/latePart)
 	}
 	r.fetcher.ctx, r.fetcher.cancel = context.WithCancel(ctx)
 	if from < 0 || from > to || to > f.Rows {
@@ -361,7 +361,9 @@ func (r *Reader) enterGroup() (err error) {
 	groups := r.fetcher.file.Groups
 	if r.part == nil || r.group == r.part.end {
 		r.part.release()
-		r.part, err = r.ahead()
+		if r.part, err = r.ahead(); err == nil && r.part.late {
+			err = r.fetcher.fetchBlocks(r.part)
+		}
 		if err != nil {
 			return err
 		}
@@ -379,7 +381,11 @@ func (r *Reader) enterGroup() (err error) {
 	}
 	r.widen(spare)
 	if r.row > g.First {
-		return r.pass(true, func(c *columnReader, _ int) error { return c.skip(r.row - g.First - c.in.firstRow) })
+		if err := r.pass(true, func(c *columnReader, _ int) error { return c.seek(r.row - g.First - c.in.firstRow) }); err != nil {
+			return err
+		}
+		r.widen(r.room.left)
+		return r.pass(true, func(c *columnReader, _ int) error { return c.skip() })
 	}
 	for i := 0; i < len(r.columns) && err == nil && r.part.streams != nil; i++ {
 		err = r.columns[i].reserveFirst()

@@ -131,3 +131,12 @@ func TestSmallPagesAreHoppedOverOnlyOnASlowLink(t *testing.T) {
 		t.Errorf("a slow link takes %d bytes in %d requests, and a fast one %d in %d", slowBytes, slowRequests, fastBytes, fastRequests)
 	}
 }
+
+func TestARowGroupOfManySmallChunksComesInOneRequestThoughItExceedsTheWindow(t *testing.T) {
+	s, b := manyColumns(200, 6000, 1<<30)
+	m, f := unindexed(t, write(t, s, WriteOptions{Plain: true, GroupBytes: 2 << 20}, b))
+	ct.SameRows(t, readRows(t, f, 0, f.Rows, ReadOptions{Window: 256 << 10, PageBytes: 16 << 20}), ct.Spell(b))
+	if requests := int(m.requests.Load()); requests > len(f.Groups) || len(f.Groups) < 2 {
+		t.Errorf("%d row groups took %d requests", len(f.Groups), requests)
+	}
+}
