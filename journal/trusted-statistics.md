@@ -61,7 +61,11 @@ These were judged by their reports alone:
 | Our outputs' statistics | Nothing. They are computed from the rows, for copied chunks too, and always were |
 | `verify` | Nothing for rows: it skips none. It follows the same two rules for types and paths, in its own code |
 
+## Later releases, and rows that are read
+
+At first every release after a sound one was trusted. Polars 1.44 shows why not: it broke counts that 1.36 had right. [The list now ends at the last release tested, and rows are audited](bugs/later-releases-statistics-are-trusted.md).
+
 ## To add a writer
 
-Give `testdata/writers/write.py` in `internal/data/parquet` a function for it, and put its file there. `TestWhatIsTrustedOfRealWritersIsTrue` compares all that the gate admits with the rows, and lists what must still be admitted.
+Give `testdata/writers/write.py` in `internal/data/parquet` a function for it, and put its file there. Raise `newestTested` for a later release. `TestWhatIsTrustedOfRealWritersIsTrue` compares all that the gate admits with the rows, and lists what must still be admitted.
 That small table has the arrangements that showed most of the mistakes above, but it is no proof: read the writer's bug reports too.

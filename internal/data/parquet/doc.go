@@ -8,7 +8,7 @@
 //	Writer            batches -> a file
 //
 // A Reader's fetcher gets the bytes, a pageStream cuts one column's into pages, and
-// a columnReader decodes those. A Writer has a RowGroupWriter for each goroutine,
+// a columnReader decodes those. If the pages of all columns do not fit, it goes on in slabs. A Writer has a RowGroupWriter for each goroutine,
 // and that has a columnWriter for each column.
 //
 // Files and Views may be shared by goroutines. Everything else is for one
