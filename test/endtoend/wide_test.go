@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// Zstandard keeps a window of megabytes, so a page of each of these columns is four times what such a worker has room for.
+// DuckDB makes each of these columns one page of 1 MB, and such a worker has room for 24.
 func TestARowGroupWhosePagesDoNotFitTogetherIsNotReadAgainAndAgain(t *testing.T) {
 	columns := []string{"i % 5000 AS k"}
 	for c := range 60 {
@@ -23,7 +23,8 @@ func TestARowGroupWhosePagesDoNotFitTogetherIsNotReadAgainAndAgain(t *testing.T)
 			file, err := os.Stat(j.Left + "/a.parquet")
 			must(t, err)
 			r := j.run(t, 1, "--plan", plan, "--memory", "128MiB", "--recheck", "never")
-			if times := float64(r.StoreBytesRead) / float64(file.Size()); times > 4 && r.Replacements == 0 {
+			// Each round fetches the pages from their start, and the spills are fetched once.
+			if times := float64(r.StoreBytesRead) / float64(file.Size()); times > float64(r.RoundsSaved)+1.5 && r.Replacements == 0 {
 				t.Errorf("the table was read %.1f times", times)
 			}
 		})
