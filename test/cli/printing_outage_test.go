@@ -28,7 +28,7 @@ func TestAQuerysRowsArePrintedThroughAnOutage(t *testing.T) {
 	var committed, refused atomic.Bool
 	began := sync.OnceValue(time.Now)
 	proxy.SetRule(func(r s3proxy.Record) s3proxy.Fault {
-		if r.Writes() && strings.HasSuffix(r.Key, "_SUCCESS") {
+		if r.Op == "complete" && strings.HasSuffix(r.Key, "_SUCCESS") {
 			committed.Store(true)
 		}
 		if committed.Load() && r.Op == "get" && strings.HasSuffix(r.Key, ".parquet") && time.Since(began()) < outage {
