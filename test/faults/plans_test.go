@@ -63,7 +63,9 @@ func (j oneRound) scenarios() map[string]scenario {
 			at("shuffled", `"do": "kill-silently", "count": 2`), at("evicted", killSelf),
 		}},
 		"links-are-cut-lossy-and-flushed": {faults: []string{
-			at("began", `"do": "lose", "loss": 0.05, "count": 3, "for": "8s"`), at("shuffled", `"do": "flush"`),
+			at("began", `"do": "lose", "loss": 0.05, "count": 3, "for": "8s"`),
+			// By then all have come. One that is flushed as it comes is a second late, as in mappings-flushed-as-workers-start.
+			onNth("shuffled", j.round, workers, `"do": "flush"`),
 			at("shuffled", `"do": "cut-off", "self": true, "direction": "out"`),
 		}},
 		"sealed-ranks-die": {s3: true, script: j.sealedRanksDie, faults: []string{
@@ -111,20 +113,10 @@ func (j oneRound) requireLocalCost(s *harness, result trial.Result, stalled ...i
 		if left.Round == j.round && left.Reason == "late" && slices.Contains(stalled, left.Rank) {
 			continue
 		}
-		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 && !s.wasFlushedAsItCame(left.Rank) {
+		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 {
 			s.Errorf("a healthy rank left its work: %+v", left)
 		}
 	}
-}
-
-// wasFlushedAsItCame reports whether the gateways forgot their mappings before a rank's first worker had started.
-// That worker may have been waiting for the coordinator's answer, which then never comes.
-func (s *harness) wasFlushedAsItCame(rank int) bool {
-	events := s.events()
-	flush := slices.IndexFunc(events, func(e promises.Event) bool { return e.Kind == "fault" && e.Reason == "flush" })
-	return flush >= 0 && !slices.ContainsFunc(events, func(e promises.Event) bool {
-		return e.Kind == "started" && e.Rank == rank && e.Time.Before(events[flush].Time)
-	})
 }
 
 // A hit is what one fault did to one process. It is felt from a round, and to that in which the victim was evicted, if it was.

@@ -188,6 +188,8 @@ var networkFaults = map[string]scenario{
 	}},
 	"addresses-reused": {faults: []string{on("shuffled", 3, `"do": "reuse-address"`), on("shuffled", 6, `"do": "reuse-address", "count": 3`)}},
 	"mappings-flushed": {s3: true, calm: true, faults: []string{on("shuffled", 2, `"do": "flush"`), on("shuffled", 5, `"do": "flush"`)}},
+	// This worker's welcome is sure to be lost, and the others are at any step of their handshakes.
+	"mappings-flushed-as-workers-start": {calm: true, faults: []string{unsent(on("admitted", 0, `"do": "flush"`))}},
 
 	// Workers kept from the store have nothing to say to each other.
 	"silent-for-three-nat-timeouts": {s3: true, calm: true, flags: []string{"--nat-timeout", "3s"},
