@@ -68,6 +68,9 @@ func TestAJobKeepsToItsRequestsAndBytes(t *testing.T) {
 	// So do the second servers that are asked when a worker is half a second late. One reads a footer and its rows.
 	var workers, busiest float64
 	copies := r.Notes.Copies
+	if others := float64(len(r.Ranks) - 1); copies.Deals > others { // Or needless deals would raise their own budget.
+		t.Errorf("a clean run made %v deals, where none is usual, and %v would relieve a late worker", copies.Deals, others)
+	}
 	ofWorkers, ofCoordinator := 4*copies.Deals+2*copies.Asked+twins, 2*copies.Deals+twins
 	for _, rank := range r.Ranks {
 		workers, busiest = workers+rank.firstTries(), max(busiest, rank.firstTries())

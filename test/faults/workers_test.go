@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -189,7 +190,15 @@ var networkFaults = map[string]scenario{
 	"addresses-reused": {faults: []string{on("shuffled", 3, `"do": "reuse-address"`), on("shuffled", 6, `"do": "reuse-address", "count": 3`)}},
 	"mappings-flushed": {s3: true, calm: true, faults: []string{on("shuffled", 2, `"do": "flush"`), on("shuffled", 5, `"do": "flush"`)}},
 	// This worker's welcome is sure to be lost, and the others are at any step of their handshakes.
-	"mappings-flushed-as-workers-start": {calm: true, faults: []string{unsent(on("admitted", 0, `"do": "flush"`))}},
+	"mappings-flushed-as-workers-start": {calm: true, faults: []string{unsent(on("admitted", 0, `"do": "flush"`))}, script: func(s *harness) {
+		const stallTimeout = 10 * time.Second // A worker that dials again takes one or two seconds, and one that does not takes this.
+		s.succeed(s.start())
+		events := s.events()
+		flush := events[slices.IndexFunc(events, func(e promises.Event) bool { return e.Kind == "admitted" })].Time
+		if n := s.count(func(e promises.Event) bool { return e.Kind == "started" && e.Time.Sub(flush) > stallTimeout-time.Second }); n > 0 {
+			s.Errorf("%d workers waited for a welcome that was lost", n)
+		}
+	}},
 
 	// Workers kept from the store have nothing to say to each other.
 	"silent-for-three-nat-timeouts": {s3: true, calm: true, flags: []string{"--nat-timeout", "3s"},

@@ -40,10 +40,11 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// Which recoveries a job needs depends on timing. So only its answer is judged, unless -every-pair is given.
+// Which recoveries a job needs depends on timing, and one job in seven misses its path. So each job's answer is judged, and that
+// most take their paths. -every-pair requires the rest.
 func TestRarePathsAreExactWhateverBefallsThem(t *testing.T) {
 	var mu sync.Mutex
-	all, ran, jobs, hasFailed := routes(), tally{}, 0, t.Failed
+	all, ran, jobs, misses, hasFailed := routes(), tally{}, 0, 0, t.Failed
 	draw := func(from, to int, wanted func(route) bool) {
 		t.Run("seeds", func(t *testing.T) {
 			for seed := from; seed < to; seed++ {
@@ -55,10 +56,12 @@ func TestRarePathsAreExactWhateverBefallsThem(t *testing.T) {
 					if t.Parallel(); hasFailed() && flag.Lookup("test.failfast").Value.String() == "true" { // Go spares only those that have not begun.
 						return
 					}
-					met := try(t, seed, aim)
+					met, tookAim := try(t, seed, aim)
 					mu.Lock()
 					defer mu.Unlock()
-					jobs++
+					if jobs++; !tookAim {
+						misses++
+					}
 					for p := range met {
 						if ran[p]++; !p.isPossible() {
 							t.Errorf("%v ran, but is said to be impossible", p)
@@ -69,7 +72,10 @@ func TestRarePathsAreExactWhateverBefallsThem(t *testing.T) {
 		})
 	}
 	next := *firstSeed + *seeds
-	if draw(*firstSeed, next, func(route) bool { return true }); !*everyPair {
+	if draw(*firstSeed, next, func(route) bool { return true }); jobs >= len(all) && 3*misses > jobs {
+		t.Errorf("%d of %d jobs missed the path that they were drawn for", misses, jobs)
+	}
+	if !*everyPair {
 		return
 	}
 	const laps, jobsInALap = 20, 16 // for each route that lacks a pair
@@ -88,7 +94,7 @@ func TestRarePathsAreExactWhateverBefallsThem(t *testing.T) {
 }
 
 // try runs a seed's job to its end, and returns the pairs that met in it.
-func try(t *testing.T, seed int, aim route) map[pair]bool {
+func try(t *testing.T, seed int, aim route) (met map[pair]bool, tookAim bool) {
 	random, dir := rand.New(rand.NewPCG(uint64(seed), 0)), t.TempDir()
 	j := drawJob(random, aim)
 	must(0, duck.Session(func(db *sql.DB) error {
@@ -114,7 +120,7 @@ func try(t *testing.T, seed int, aim route) map[pair]bool {
 	if !p.took(aim) {
 		t.Logf("it has missed its aim\n%s\n%+v\n%s", args, *j, strings.Join(p.diary, "\n"))
 	}
-	return p.pairs()
+	return p.pairs(), p.took(aim)
 }
 
 // finish runs a job, and resumes it on other workers whenever it is stopped.
