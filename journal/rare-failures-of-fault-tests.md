@@ -1,5 +1,7 @@
 # Rare failures of the fault tests
 
+Most of the excuses below [have since been deleted](faults-without-chance.md).
+
 ## The problem
 
 CI failed in one of 241 fault scenarios after three clean runs, and its record was lost. All that it said was `frozen to the end: map[1:true]; closed: map[1:true 5:true]`.
