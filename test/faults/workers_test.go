@@ -195,7 +195,9 @@ var networkFaults = map[string]scenario{
 		s.succeed(s.start())
 		events := s.events()
 		flush := events[slices.IndexFunc(events, func(e promises.Event) bool { return e.Kind == "admitted" })].Time
-		if n := s.count(func(e promises.Event) bool { return e.Kind == "started" && e.Time.Sub(flush) > stallTimeout-time.Second }); n > 0 {
+		if n := s.count(func(e promises.Event) bool {
+			return e.Kind == "started" && e.Time.Sub(flush) > stallTimeout-time.Second
+		}); n > 0 {
 			s.Errorf("%d workers waited for a welcome that was lost", n)
 		}
 	}},
