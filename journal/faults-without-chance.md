@@ -38,6 +38,7 @@ Change the one place, and run the test with `go test -C test ./faults -count=1 -
 | The same, and all that count unmatched rows | Flags are given up only after a fault, and only by a join that needs none | In `takeFlags`, `t.Shape.Dispensable && (true \|\| ...` | match flags were given up without a fault |
 | `TestFromBehindNATAVanishedWorkerIsToldFromAFrozenOne`, and `TestTheRelayReportsThatACallersKernelDoesNotAnswer` in internal/net/tunnel | A vanished worker is found as gone | `stream.report(data, 0*unanswered)` in internal/net/tunnel/hub.go | it stopped running; it was not reported |
 | `right-join-tells-a-shuffles-keys-again` | A round tells a shuffle's keys | `takeFlags` lacks its line `set.lack(set.Undecided.Within(t.loaded)...` | The output has 66 rows too many |
+| test/memory with `-scripts 'telling*'` | The same, and that it fits workers of 256 MiB | `sorter.remember` in internal/engine/op/shuffle/sort.go lacks its test of `toldRoom` | 1 workers were killed for their memory |
 | `sealed-ranks-die-in-one-round-by-shuffle` | A dead worker's seal counts. Its successor's files are held | `Machine.assign` begins with `m.dropStaleSeals(p.Rank, p.Incarnation)`. That also redoes the round, which the old test would have noticed | no seal of a dead worker counts |
 | `mappings-flushed-as-workers-start` | Nobody is replaced, or waits 10 s for a welcome | The command of 47c65ade, with `-binary` | 5 workers waited for a welcome that was lost |
 | `TestAProgramThatNeedsEveryRank…` | The checker judges the record | `finished` in internal/worker/round.go names no `Checkpoint` | promise 2 durability |
@@ -55,7 +56,7 @@ With 250 ms of sleep before each fault, `deaths-during-recovery`, `full-join-wor
 | Programs under faults | They pause, and their seed is 1 where it was 0 |
 | test/pairs | It fails if over a third of the jobs miss their paths. About one in seven does |
 | The scripts of `byChance` in test/known | One of ten tries must show the bug |
-| test/memory | It is skipped without `-scripts`, where it passed. `telling-a-shuffles-keys-kills-workers.py` must reach a telling |
+| test/memory | It is skipped without `-scripts`, where it passed |
 
 ## Not restored
 

@@ -2,7 +2,7 @@
 A further round must then tell those buckets the keys again, which may kill no worker.
 The flags' owner is frozen and its heir killed as each saves them, as in the fault run right-join-tells-a-shuffles-keys-again.
 """
-import signal, threading
+import base64, re, signal, threading
 from _proxy import Proxy
 from case import *
 
@@ -17,7 +17,7 @@ saves, killing, told, never = [], threading.Lock(), threading.Event(), threading
 def lose_flags(request):
     if request.command != "PUT":
         return
-    if "/log/" in request.key and b'"tell"' in request.body:
+    if "/log/" in request.key and any(b'"tell"' in base64.b64decode(plan) for plan in re.findall(rb'"common":"(.*?)"', request.body)):
         told.set()
     if "/state/0/3." in request.key:
         saves.append(request.key)
