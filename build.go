@@ -22,7 +22,7 @@ import (
 //go:embed store/*/[a-z]*.go store/*/*/[a-z]*.go
 //go:embed python/[a-z]*.go python/src/lockstep/[_a-z]*.py python/src/lockstep/*/[_a-z]*.py internal/*/*/[_a-z]*.py internal/report/htmlreport/*.html
 //go:embed internal/*/*/[a-z]*.s internal/*/*/*/[a-z]*.s internal/*/*/*/*/[a-z]*.s
-//go:embed internal/data/julian/zones.txt internal/lab/launcher/guard.sh
+//go:embed internal/data/julian/zones.txt internal/engine/expr/zones.zip internal/lab/launcher/guard.sh
 var source embed.FS
 
 var library = sync.OnceValue(func() string {
