@@ -25,3 +25,19 @@ The optimizer's `has` could not serve as the check. It says that a column is mad
 The drawn queries had missed all of this. They seldom have two expressions that are nearly alike, and always have the same spaces.
 `TestAnAnswerSurvivesRewritingItsQuery` draws its items from groups of such twins. It requires the same answer without spaces, with an alias written out, with each item alone, and with the table in a subquery, sorted or not.
 It has DuckDB run each plan and starts no job, which is what makes it quick.
+
+## DuckDB's own tests
+
+They were run once, and are not in this repository: 2,600 files of version 2.0.1, without its fuzz, crash and security sets. Each query that parses here, and whose tables survive Parquet, was run as a job and compared with DuckDB's answer, in any order.
+A loop was run for its first value, and a list of cases for its first five.
+
+| Of 15,501 queries | 493d090c | With these fixes |
+|---|---|---|
+| Exact | 12,920 | 13,006 |
+| Other rows | 62 | 39 |
+| Only another name or type of a column | 32 | 6 |
+| Refused | 2,410 | 2,373 |
+| Failed, most on a `HUGEINT` of 39 digits | 77 | 77 |
+
+Of the 39, 27 depend on the order of unsorted rows or of `DISTINCT` values, and 4 are approximate in DuckDB, both of which the manual lists. The other 8 have a collation that DuckDB does not write to Parquet.
+One exact query became a refusal: `typeof` of an opaque column, in a table with no rows.
