@@ -20,6 +20,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [other-places](other-places.md): plain processes where namespaces are forbidden, and services that need only POSIX, for a Mac.
 - [four-thousand-ranks](four-thousand-ranks.md): rosters grew as the square of the ranks, and empty outboxes were the coordinator's heap.
 - [no-inbound-port](no-inbound-port.md): the coordinator dials the relays, which report a silent worker; a silent relay convicts nobody.
+- [proven-paths](proven-paths.md): only an answer proves a way to the coordinator or a tunnel, and when a worker dials again.
 - [shared-services](shared-services.md): what one certificate or one address can take from a service, and where versions go.
 
 ## Rounds and faults
@@ -93,6 +94,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [leftover-round](leftover-round.md): a rank that is replaced, late or out of memory leaves its rows to the others.
 - [leftover-or-stealing](leftover-or-stealing.md): discarding a late rank's file, keeping a part of it, and stealing within the round, side by side.
 - [text-files](text-files.md): how a file with no footer is divided, why a quoted line end never splits a row, and where types differ from DuckDB's.
+- [comparing-readings-of-text](comparing-readings-of-text.md): whole readings of a CSV file are compared, and doubt names the option that decides.
 - [morsels](morsels.md): one definition for Parquet and text, and for work that is divided by its output.
 - [late-in-any-stage](late-in-any-stage.md): what keeps a healthy rank from leaving its work while it waits for the network or knows its rows only roughly.
 - [engine-types](engine-types.md): plans that name no rank, rows that are read again and not held, and which copies of some work count.
@@ -103,6 +105,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [uneven-and-faulty-jobs](uneven-and-faulty-jobs.md): eight hard jobs against their clean twins, with every run.
 - [slow-links](slow-links.md): a gauge for each link, a round that ends to go on without many slow ones, and rounds that fill a life.
 - [who-is-late](who-is-late.md): estimates that make fewer needless copies, the price of the minute, and steady deaths.
+- [disturbed-rounds](disturbed-rounds.md): the coordinator tells the planner when faults have held a round up, and such a round decides nothing for good.
 - [the-end-of-a-round](the-end-of-a-round.md): a worker keeps the input and the second copies that a round has fetched, and why short lives still cost.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [passes-that-workers-outlast](passes-that-workers-outlast.md): while workers keep dying, a shuffle or a fill is given up and cut into small passes.
@@ -140,6 +143,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [nested-data](nested-data.md): a subquery over a row's own list becomes lambdas, and takes no join.
 - [sideways](sideways.md): the planner reads a small table whole, and its keys rule out row groups of a large one.
 - [sql-cliffs](sql-cliffs.md): outer joins by an inequality, nested `NOT IN`, grouping sets with `DISTINCT`, and a list that all rows have.
+- [order-of-a-subquery](order-of-a-subquery.md): a subquery's order is carried up as keys, and whatever needs it sorts by them.
+- [identity-and-scope-in-the-binder](identity-and-scope-in-the-binder.md): what makes two terms or two sets of rows the same, and the checks that replace panics.
 - [windows](windows.md): a partition that is too large is cut into segments, which borrow summaries of each other.
 - [sql-sums-of-floats](sql-sums-of-floats.md): two fixed bins give the same bits in any order, for twice the time of plain addition.
 - [groups](groups.md): a table that finds a group by its hash and compares afterwards, and why combining shrinks but never stops.
@@ -187,6 +192,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [absent-keys](absent-keys.md): a Bloom filter from the owners, when few rows match, and why bursts of prefetches fail.
 - [cliffs](cliffs.md): drawn tables against DuckDB, the causes of the slow ones, and those that are still slow.
 - [recut-chunks](recut-chunks.md): a page that many ranks want, or that is in a row group too long for a life, is read by a few, and written again in small parts.
+- [wide-row-groups](wide-row-groups.md): how a wide or shared row group is read in few requests, and once.
 - [large-pages](large-pages.md): a page of many megabytes is expanded as it is read, and Snappy is cut where its encoders cut it.
 - [ordinary-tables](ordinary-tables.md): a disagreement belongs to a column, and a semi join counts duplicates instead of holding them.
 - [other-readers](other-readers.md): valid Parquet that pyarrow, pandas, Polars or fastparquet get wrong, and what the writer avoids.
@@ -224,6 +230,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [tests-that-fail-by-chance](tests-that-fail-by-chance.md): under stalls, slow disks and late workers, one race in a standby and one budget with no margin showed.
 - [the-manual-against-the-product](the-manual-against-the-product.md): the commands of 0.1.0's documents on today's code, and scripts for the known issues that had none.
 - [review-of-changed-tests](review-of-changed-tests.md): which tests became weaker after 08eb69c1 and after 0.1.0, and which fixes were undone to see their tests fail.
+- [faults-without-chance](faults-without-chance.md): pauses and seeds take the chance out of the fault tests, and each restored test has its mutant.
 - [code-review](code-review.md): what a reading by someone else found, what was mended, and what was left.
 - [a-first-reading](a-first-reading.md): four questions that an engineer new to the project tried to answer, and what got in the way.
 
@@ -231,6 +238,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 
 - [test-time](test-time.md): why tests stalled under the race detector, and how all of CI shares one budget of cores.
 - [where-the-time-goes](where-the-time-goes.md): the main job on 1,000 workers beside its limit, by phase, by request and by what was waited for.
+- [cost-of-fixes](cost-of-fixes.md): the slice, the model and the main job before and after the fixes of 0.3.0.
 - [full-size-again](full-size-again.md): what the second version met on 64 machines, and what is left between it and a minute.
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
 - [the-store-as-a-route](the-store-as-a-route.md): frames take the store when forwarders and relays are too weak, beneath the exchange and without a flag.

@@ -6,7 +6,7 @@ import (
 )
 
 // release is the version of the command and of the Python package, whose build reads it here.
-const release = "0.2.0"
+const release = "0.3.0"
 
 // version adds to the release the commit that the Go toolchain stamped the executable with, if it did.
 func version() string {

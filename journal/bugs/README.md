@@ -258,6 +258,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [fuzz-fails-at-its-time-limit](fuzz-fails-at-its-time-limit.md): `make fuzz` could fail with nothing wrong, just as a target's time ran out.
 - [gateway-404-keeps-the-earlier-success](gateway-404-keeps-the-earlier-success.md): A gateway's 404 to a `HEAD` left the earlier `_SUCCESS` standing over the files that replaced its own.
 - [gateways-499-ends-a-job](gateways-499-ends-a-job.md): A gateway's status 425, 460 or 499 failed a job, or refused it if it met the first listing.
+- [gather-within-its-limits-kills-the-root](gather-within-its-limits-kills-the-root.md): A gather of 200 MB on workers of 512 MiB killed its root three times and failed the job, though the result fitted the step's half of the memory.
 - [gen-interrupted-before-its-first-file-is-refused](gen-interrupted-before-its-first-file-is-refused.md): A `gen` that ended before its first file, or between the removals of its marks, could never be finished, and one that was interrupted during a completion lost its marks.
 - [gen-succeeds-without-a-nodes-files](gen-succeeds-without-a-nodes-files.md): If a launcher's node lacked the shared mount, `gen` wrote that node's files into the empty mount point and exited with 0.
 - [gen-takes-other-files-for-its-own](gen-takes-other-files-for-its-own.md): If other tables had been copied over an interrupted `gen`'s, its repeat reported a million rows, and the table had 2,000.
@@ -354,6 +355,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [late-rows-pass-the-filter-kill-workers](late-rows-pass-the-filter-kill-workers.md): Workers were killed for their memory if the smaller table was much larger than estimated.
 - [late-unlink-removes-the-next-success](late-unlink-removes-the-next-success.md): A job that was paused as it removed a directory's `_SUCCESS` removed a later job's instead.
 - [lateness-swallows-a-write-error](lateness-swallows-a-write-error.md): A rank that was found late just after its upload had failed reported neither its rows nor that it had left them.
+- [later-releases-statistics-are-trusted](later-releases-statistics-are-trusted.md): A filter skipped row groups by the statistics of any release after one that was known to be sound, and nothing ever compared them with a row.
 - [launcher-behind-timeout-hangs-the-command](launcher-behind-timeout-hangs-the-command.md): A launcher's command behind `timeout` got no signal when its job ended.
 - [launcher-node-runs-another-library](launcher-node-runs-another-library.md): Under `--launcher`, a Python job committed rows of two versions of a library, and its command reported the old answer after the nodes were upgraded.
 - [launcher-that-keeps-a-log-cannot-resume](launcher-that-keeps-a-log-cannot-resume.md): Behind a launcher that passes on no output, an unchanged Python job was refused if the submitter lacked the nodes' libraries, and a changed one got the old answer.
@@ -472,6 +474,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [null-member-sets-others-at-odds](null-member-sets-others-at-odds.md): A member that was all NULL in one file could refuse a table, or change what an empty file adds to it.
 - [numbers-are-printed-as-their-bytes](numbers-are-printed-as-their-bytes.md): A half float, a decimal of over 38 digits and an interval were printed as blobs.
 - [old-executable-ignores-the-run-id](old-executable-ignores-the-run-id.md): `lockstep run` started a Go program that was built with 0.1.0, which took another night's finished job for its own.
+- [old-kernel-loses-a-worker-on-a-slow-link](old-kernel-loses-a-worker-on-a-slow-link.md): The coordinator's kernel could wait over 30 s to resend a round's start, and the worker gave up without ever dialling again.
 - [old-legacy-timestamp-fails-a-query](old-legacy-timestamp-fails-a-query.md): `extract(year FROM ts)` failed on a timestamp before 1900 in Spark's legacy calendar, though 08eb69c1 had the right year.
 - [old-snapshot-blocks-every-iceberg-overwrite](old-snapshot-blocks-every-iceberg-overwrite.md): An overwrite of an Iceberg table from a path failed if an old snapshot's manifests had been removed.
 - [old-success-stands-over-a-new-output](old-success-stands-over-a-new-output.md): If a gateway answered the removal of `_SUCCESS` without passing it on, `--overwrite` swapped the files under the old one.
@@ -536,6 +539,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-withdraws-success-before-damage-shows](overwrite-withdraws-success-before-damage-shows.md): On S3, `--overwrite` has removed the earlier `_SUCCESS` by the time that a flipped bit shows.
 - [own-partitions-change-type-in-the-next-job](own-partitions-change-type-in-the-next-job.md): A job that read another's partitioned output guessed the partition columns' types from the paths, so the strings `'1'` to `'22'` became numbers and booleans became strings.
 - [own-programs-differ-by-one-digit](own-programs-differ-by-one-digit.md): In one build of sixteen, a program that was put together from Lockstep's own functions, under the join's name, passed for the join.
+- [page-that-is-skipped-has-no-room](page-that-is-skipped-has-no-room.md): A join on workers of 256 MiB failed at once with "a page that is larger than there is room for", for a page of which the worker wanted no row.
 - [pandas-cannot-read-a-fixed-binary-output](pandas-cannot-read-a-fixed-binary-output.md): `pandas.read_parquet` raised on the whole output if a frame in memory had a `fixed_size_binary` column.
 - [pandas-cannot-read-the-join-of-a-polars-frame](pandas-cannot-read-the-join-of-a-polars-frame.md): pandas raised on an output that had a Polars frame's list of strings.
 - [pandas-dtype-of-one-file-cuts-the-others](pandas-dtype-of-one-file-cuts-the-others.md): pandas' metadata in the output could cut times to seconds, or leave large integers to be rounded.
@@ -658,6 +662,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [restore-that-was-cut-short-blocks-its-job](restore-that-was-cut-short-blocks-its-job.md): An unfinished job's own file was taken for a stranger's if it had the wrong size, so that its command was refused.
 - [restored-log-still-adopts-a-frozen-runs-workers](restored-log-still-adopts-a-frozen-runs-workers.md): If a backup was made during a run that later froze, that run could wake after a restore and go on with workers whose state was of a round in no log.
 - [restored-log-takes-a-frozen-runs-entries](restored-log-takes-a-frozen-runs-entries.md): A run that was frozen while its location was restored and resumed could save on top of entries that it had never read, and the join ended with rows missing or doubled.
+- [resume-amid-recuts-calls-a-sound-file-damaged](resume-amid-recuts-calls-a-sound-file-damaged.md): A job that was resumed with other memory between two rounds of recutting failed with "a ZSTD page is damaged", and so did every later resume.
 - [resume-ignores-exchange-store](resume-ignores-exchange-store.md): A job that was resumed with `--exchange store` still sent its current round's rows between workers.
 - [resume-keeps-an-earlier-versions-wrong-rows](resume-keeps-an-earlier-versions-wrong-rows.md): A join that an earlier build had begun was resumed, and committed that build's wrong values with status 0.
 - [resume-keeps-the-footers-of-larger-workers](resume-keeps-the-footers-of-larger-workers.md): A join of files with footers of megabytes fails if it is resumed with far less memory, though a new job with that memory is exact.
@@ -816,6 +821,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [sum-of-durations-overflows](sum-of-durations-overflows.md): `sum(wait) / 1e9` failed for a total above 292 years in nanoseconds.
 - [sums-in-a-maps-order-are-mixed-up](sums-in-a-maps-order-are-mixed-up.md): A Go step that calls `AllReduce` for each entry of a map adds different counters together, since each rank has its own order, and this cannot be told from a right program.
 - [sums-in-another-order-are-mixed-up](sums-in-another-order-are-mixed-up.md): If ranks make two collectives of the same kind, root and op in different orders, their values are mixed and the job succeeds, which cannot be told from a right program.
+- [table-is-read-again-for-each-slab](table-is-read-again-for-each-slab.md): Workers of 256 MiB read a table of 60 columns 12.5 times over, in 20,710 requests, and on S3 such a job did not end for minutes.
 - [table-of-several-categoricals-is-refused](table-of-several-categoricals-is-refused.md): A pyarrow table was refused if its batches had more categories together than their index of 8 bits can number.
 - [table-on-standard-input-is-another-file](table-on-standard-input-is-another-file.md): `/dev/stdin#format=csv` read the coordinator's own input, and gave no rows.
 - [table-takes-durations-as-bare-numbers](table-takes-durations-as-bare-numbers.md): Two waits of 7 seconds were committed to one Delta column as 7 and 7,000,000.
@@ -825,6 +831,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [tables-from-a-lazy-mapping-are-mixed-up](tables-from-a-lazy-mapping-are-mixed-up.md): With a mapping that loads each table when it is asked, such as a shelve, a query summed an earlier month's rows under a later month's name.
 - [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
 - [takeover-charges-old-time-to-the-round](takeover-charges-old-time-to-the-round.md): A new coordinator could fail a healthy job at once, saying that its round had timed out.
+- [takeover-lists-every-exchanged-object-and-loses-its-workers](takeover-lists-every-exchanged-object-and-loses-its-workers.md): After some minutes of a large job through the store, a new coordinator was still listing the output when the workers gave it up, and their round was lost.
 - [takeover-puts-the-timeout-off](takeover-puts-the-timeout-off.md): A new coordinator forgot how long the last had waited, so a stuck job ran on well past its `--round-timeout`.
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
 - [telling-a-shuffles-keys-kills-workers](telling-a-shuffles-keys-kills-workers.md): A short outage of one worker got all workers of a shuffled right join killed for their memory, and so did each resume.
@@ -856,6 +863,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [two-slow-workers-of-four-are-kept](two-slow-workers-of-four-are-kept.md): Two workers of four on very slow links were never replaced, and the round timed out.
 - [txn-is-called-committed-after-a-rollback](txn-is-called-committed-after-a-rollback.md): After a table was rolled back to before a txn, the repeated call returned as a success though the table had none of its rows.
 - [txt-beside-txt-gz-is-left-out](txt-beside-txt-gz-is-left-out.md): `night*.txt*` skipped `night2.txt` beside `night1.txt.gz`, `a.csv.gz` beside `a.csv.bgz` doubled its rows, and `format=csv` read a README as rows.
+- [type-of-a-stored-interval-is-opaque](type-of-a-stored-interval-is-opaque.md): `typeof` of a column with Parquet's `INTERVAL` gave `OPAQUE`, where DuckDB gives `INTERVAL`.
 - [unchanged-job-is-not-resumed](unchanged-job-is-not-resumed.md): A failed Python job was refused after a credential was renewed, or when a variable changed that only shared its name with a column.
 - [uncompressed-partitions-fill-short-lives](uncompressed-partitions-fill-short-lives.md): With `--compress off` on a slow link, workers with short lives did little but load their partitions.
 - [undeclared-input-resumes-as-a-mixture](undeclared-input-resumes-as-a-mixture.md): A program that declares no inputs was stopped, its files were replaced, and the same command committed a sum of both nights.
@@ -899,6 +907,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [wide-bounds-are-not-counted](wide-bounds-are-not-counted.md): The index of a range join kept a copy of every bound that does not fit 64 bits, outside any budget.
 - [wide-decimal-becomes-a-blob-in-a-union](wide-decimal-becomes-a-blob-in-a-union.md): DuckDB read a decimal of more than 38 digits as a `BLOB` once it had gone through `UNION ALL` or `CASE`.
 - [wide-keys-overflow-four-times](wide-keys-overflow-four-times.md): A job with many keys that were heavy in bytes failed at its fourth build.
+- [wide-row-group-is-fetched-in-turn](wide-row-group-is-fetched-in-turn.md): A join of 140 MB in 100 columns on S3, as pyarrow writes it by default, had not ended after 90 s, where the same rows in small row groups took 8.
 - [wide-rows-kill-workers-that-fill-by-pull](wide-rows-kill-workers-that-fill-by-pull.md): Workers of 128 MiB were killed in a second build, since a finished round's handler kept its tables.
 - [wide-table-kills-small-workers](wide-table-kills-small-workers.md): A table of hundreds of columns killed small workers, and the job was not refused.
 - [window-waits-for-a-replaced-worker](window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
@@ -912,6 +921,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [workers-of-a-lost-gen-add-files-to-the-next-gens-table](workers-of-a-lost-gen-add-files-to-the-next-gens-table.md): Workers that outlived their command published their files into the tables that another `gen` had finished there.
 - [workers-of-another-user-cost-the-old-output](workers-of-another-user-cost-the-old-output.md): In a directory, `--overwrite` removed the earlier output and only then found that it could not publish the files of workers that ran as another user.
 - [workers-replaced-together-keep-their-rows](workers-replaced-together-keep-their-rows.md): `leftover-all-workers-killed-late-inner-join-on-the-grid` failed now and then with an exact output, because no rank had left its rows.
+- [workers-that-all-die-again-and-again-keep-little](workers-that-all-die-again-and-again-keep-little.md): If every worker of a lookup is killed every ten seconds, a join of 26 s has not ended after 130. This is still open.
 - [workers-that-nobody-can-tell-of](workers-that-nobody-can-tell-of.md): A report can leave out workers that were lost with their coordinator, and what they cost.
 - [working-directory-is-a-glob](working-directory-is-a-glob.md): A relative glob could join another directory's files, with status 0.
 - [wrapper-script-is-refused-as-another-build](wrapper-script-is-refused-as-another-build.md): A script that starts a Go program was refused as another build.
