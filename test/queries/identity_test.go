@@ -36,6 +36,7 @@ func TestExpressionsThatDifferAreNotTakenForOne(t *testing.T) {
 			SELECT id, max(list_transform(l, lambda x: x)) OVER () AS a, max(list_transform(l, lambda x, i: i)) OVER () AS b FROM t
 			SELECT sum(m.A) AS a, sum(m.a) AS b, sum(list_sum([e.A FOR e IN [m]])) AS c, sum(list_sum([e.a FOR e IN [m]])) AS d FROM t
 			SELECT count_if(n < ANY(l)) AS a, count_if(n > ANY(l)) AS b, count_if(n < ALL(l)) AS c, count_if(n < ANY(l[:1])) AS d FROM t
+			SELECT sum((SELECT max(m.A) FROM t)) AS a, sum((SELECT max(m.a) FROM t)) AS b, max((SELECT {A: 1})) AS c, max((SELECT {a: 1})) AS d FROM t
 			SELECT max((SELECT 'a' FROM u LIMIT 1)) AS a, max((SELECT 'A' FROM u LIMIT 1)) AS b FROM t`)
 	})
 }
@@ -43,9 +44,9 @@ func TestExpressionsThatDifferAreNotTakenForOne(t *testing.T) {
 func TestAnExpressionIsTheSameHoweverItIsSpelled(t *testing.T) {
 	withTables(t, tagged, func(j judge) {
 		j.answers(t, "SELECT st.DP, count(*) FROM t GROUP BY st.dp", "SELECT st.dp, count(*) FROM t GROUP BY ALL") // DuckDB wants one spelling.
-		j.answersEach(t, twoRanks, `SELECT 0 = ANY(l[:1]) AS has, count(*) AS n FROM t GROUP BY 0 = any( L[:1] )
+		j.answersEach(t, twoRanks, `SELECT 0 = ANY(l[:1]) AS has, count(*) AS n FROM t GROUP BY 0 = any( l [ :1 ] )
 			SELECT DISTINCT 7 = ANY(l) AS has FROM t ORDER BY 7 = ANY(l)
-			SELECT (SELECT max(name) FROM u WHERE u.id = t.k) AS g, count(*) AS n FROM t GROUP BY (select max(name) from u /* again */ where u.id=t.k)
+			SELECT (SELECT max(name) FROM u WHERE u.id = t.k) AS g, count(*) AS n FROM t GROUP BY (SELECT max( name ) FROM u /* again */ WHERE u.id=t.k)
 			SELECT 1 AS version, k, lag(count(*), 1) OVER (ORDER BY k) AS before, k::TINYINT + 1 AS next FROM t GROUP BY 1, 2
 			SELECT 'year' AS unit, k, date_trunc('year', max(d)) AS last FROM t GROUP BY unit, ROLLUP (k)
 			SELECT 1 AS v, count(*) AS n FROM t GROUP BY ROLLUP (v)`)

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,7 +11,7 @@ type parser struct {
 	lexer   lexer
 	ahead   []token  // those that were looked at and not yet taken
 	tried   []string // the keywords and symbols that would have been taken in place of the next token
-	taken   []byte   // all tokens so far, without spaces and comments, and with words in lower case
+	taken   []byte   // all tokens so far, without spaces and comments. Words keep their case, which a map's key or a member needs
 	depth   int
 	lacks   []lack
 	windows map[string]*windowSpec // of the SELECT, by the lower case of their names
@@ -29,7 +28,7 @@ func (p *parser) peekAt(n int) token {
 
 func (p *parser) next() token {
 	t := p.peek()
-	p.taken = append(append(p.taken, 0, byte(t.kind)), cmp.Or(t.key, t.text)...) // No query has a 0.
+	p.taken = append(append(p.taken, 0, byte(t.kind)), t.text...) // No query has a 0.
 	p.ahead, p.tried = slices.Delete(p.ahead, 0, 1), p.tried[:0]
 	return t
 }
