@@ -36,8 +36,8 @@ func TestExpressionsThatDifferAreNotTakenForOne(t *testing.T) {
 			SELECT id, max(list_transform(l, lambda x: x)) OVER () AS a, max(list_transform(l, lambda x, i: i)) OVER () AS b FROM t
 			SELECT sum(m.A) AS a, sum(m.a) AS b, sum(list_sum([e.A FOR e IN [m]])) AS c, sum(list_sum([e.a FOR e IN [m]])) AS d FROM t
 			SELECT count_if(n < ANY(l)) AS a, count_if(n > ANY(l)) AS b, count_if(n < ALL(l)) AS c, count_if(n < ANY(l[:1])) AS d FROM t
-			SELECT sum((SELECT max(m.A) FROM t)) AS a, sum((SELECT max(m.a) FROM t)) AS b, max((SELECT {A: 1})) AS c, max((SELECT {a: 1})) AS d FROM t
 			SELECT max((SELECT 'a' FROM u LIMIT 1)) AS a, max((SELECT 'A' FROM u LIMIT 1)) AS b FROM t`)
+		j.answers(t, "SELECT max((SELECT max(m.A) FROM t)), max((SELECT max(m.a) FROM t)), max((SELECT {A: 1})), max((SELECT {a: 1})) FROM t", "SELECT 21, 100, {'A': 1}, {'a': 1}")
 	})
 }
 
@@ -81,6 +81,7 @@ func TestAnAggregateBelongsToTheQueryWhoseColumnsItReads(t *testing.T) {
 			SELECT (SELECT sum(t.n) FROM unnest([1]) AS u(x)) AS total FROM t
 			SELECT k, (SELECT sum(t.n) + count(*) + max(x) FROM unnest(list(id)) AS u(x)) AS total FROM t GROUP BY k
 			SELECT (SELECT max((SELECT y + x + min(t.k + 1) FROM unnest([1]) AS v(y))) FROM unnest([1, 2]) AS u(x)) AS deep FROM t
+			SELECT id, (SELECT count(*) FILTER (k = ANY(l)) FROM unnest(l)) AS a, (SELECT sum((SELECT max(y + k) FROM unnest(l) v(y))) FROM unnest([1])) AS b FROM t
 			SELECT id, 2 = ANY([count(*)]) AS inner_count, (SELECT sum(t.n) FILTER (x > 1) FROM unnest(l) AS u(x)) AS own FROM t`)
 		j.refuses(t, "SELECT id FROM t WHERE (SELECT sum(t.n) FROM unnest(l)) > 3", "an aggregate can be only in")
 	})

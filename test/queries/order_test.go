@@ -44,6 +44,8 @@ func TestASubquerysOrderLastsToALimitAndToTheOutput(t *testing.T) {
 				SELECT name FROM (FROM u ORDER BY gene DESC) UNION ALL SELECT 'and' UNION ALL SELECT id FROM ranked# => SELECT unnest(['g4', 'g3', 'g2', 'g1', 'g0', 'and'] || list(id::VARCHAR ORDER BY n DESC)) FROM t#`, "#", limit))
 		}
 		j.answersInOrder(t, `SELECT id FROM u JOIN ranked USING (gene) LIMIT 3 => SELECT id FROM t WHERE gene < 5 ORDER BY n DESC LIMIT 3
+			SELECT DISTINCT id FROM (FROM ranked LIMIT 99) JOIN u USING (gene) LIMIT 3 => SELECT id FROM t WHERE gene < 5 ORDER BY n DESC LIMIT 3
+			SELECT id FROM u JOIN ranked USING (gene) UNION ALL SELECT -1 LIMIT 3 => SELECT id FROM t WHERE gene < 5 ORDER BY n DESC LIMIT 3
 			, top AS (SELECT id FROM ranked LIMIT 50) SELECT id FROM top WHERE id IN (FROM top) LIMIT 9 => SELECT id FROM t ORDER BY n DESC LIMIT 9`)
 	})
 }
@@ -65,6 +67,15 @@ func TestTheElementsOfOneListKeepTheirOrder(t *testing.T) {
 		j.answersInOrder(t, `SELECT list(x), any_value(x), (SELECT string_agg(y) FROM unnest(['b', 'a']) v(y)) FROM unnest([3, 1, 2]) e(x) => SELECT [3, 1, 2], 3, 'b,a'
 			SELECT x, row_number() OVER () FROM unnest([3, 1, 2]) e(x) ORDER BY x => VALUES (1, 2), (2, 3), (3, 1)
 			SELECT (SELECT string_agg(DISTINCT x, '/') FROM unnest([9, gene, NULL, 9, -1]) e(x)), ARRAY(SELECT DISTINCT unnest([9, gene, 9])) FROM u WHERE gene = 2 => SELECT '9/2/-1', [9, 2]`)
+	})
+}
+
+func TestTheElementsOfTiedRowsStayTogether(t *testing.T) {
+	withTables(t, scored, func(j judge) {
+		j.answersInOrder(t, strings.ReplaceAll(`SELECT string_agg(e, '') FROM # => SELECT repeat('abc', 5)
+			SELECT string_agg(e, '') FROM (FROM # LIMIT 7) => SELECT 'abcabca'
+			SELECT e FROM # WHERE e IN (SELECT unnest(['a', 'c'])) => SELECT unnest(string_split(repeat('ac', 5), ''))`,
+			"#", "(SELECT unnest(['a', 'b', 'c']) AS e FROM (FROM u ORDER BY gene // 9))"))
 	})
 }
 

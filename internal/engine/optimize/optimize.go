@@ -119,9 +119,9 @@ func Plan(q *sql.Query, schemas map[string]*columnar.Schema, survey Survey) (_ *
 		}
 	}()
 	counting := newOptimizer(schemas, nil)
-	counting.adopt(q.Root, true)
+	counting.adopt(q.Root, !q.AnyOrder)
 	o := newOptimizer(schemas, counting.adopted)
-	root := o.adopt(q.Root, true)
+	root := o.adopt(q.Root, !q.AnyOrder)
 	output := o.translateAll(q.Root.Columns())
 	o.check(root, "adopting")
 	root = o.push(root, nil)

@@ -39,6 +39,7 @@ type node struct {
 	offset     int64      // of a sort. Its limit counts these rows too
 	shared     sql.Origin // of a union: that of the limit or the windows whose copies share its rows
 	onlyFirst  bool       // of a window: see flow.Window
+	tellsApart bool       // of a window: see sql.Window
 	reduces    bool       // of a semi join: it is there only for speed
 	empty      *bool      // once it is known
 }

@@ -11,7 +11,7 @@ import (
 // adoptWindow makes a column for each call. Those have no value, so no condition on them goes below the window.
 func (o *optimizer) adoptWindow(b *sql.Window) *node {
 	n := o.maker(windowing, o.adopt(b.Input, false))
-	n.window = b.Rewrite(o.translate)
+	n.window, n.tellsApart = b.Rewrite(o.translate), b.TellsApart
 	for _, c := range b.Out {
 		n.made = append(n.made, o.add(column{maker: n}, c.Type))
 		o.bound[c.Index] = n.made[len(n.made)-1]
@@ -37,6 +37,9 @@ func (o *optimizer) pushWindow(n *node, conditions []condition) *node {
 
 // partitionKeys returns the keys by which a condition can only keep or drop whole partitions. It could tell 0 from -0.
 func (n *node) partitionKeys() (scope, []*expr.Expr) {
+	if n.tellsApart {
+		return eachRow, nil
+	}
 	return byKeys(slices.DeleteFunc(slices.Clone(n.window.Partition), func(e *expr.Expr) bool { return !e.Type.IsExact() }))
 }
 

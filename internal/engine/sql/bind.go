@@ -17,6 +17,7 @@ type binder struct {
 	ratios  meaning.Ratios
 
 	parameters []*expr.Expr // of the lambdas around the term that is being typed
+	inList     bool         // the query that is being bound reads only lists
 	peeking    bool         // see peek
 
 	columns        int // how many have been numbered
@@ -69,6 +70,8 @@ func filtered(input Node, conditions []*expr.Expr) Node {
 }
 
 func (b *binder) query(q *query, env environment) relation {
+	defer func(outer bool) { b.inList = outer }(b.inList)
+	b.inList = env.lateral != nil
 	if env = env.inside(q); q.single != nil {
 		return b.block(q, env, nil).finish(q)
 	}

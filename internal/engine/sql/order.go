@@ -19,14 +19,18 @@ type need struct {
 	limits, lists bool
 }
 
-var toDecide, toShow = need{decides: true, limits: true, lists: true}, need{limits: true}
+var (
+	toDecide = need{decides: true, limits: true, lists: true}
+	toShow   = need{limits: true}
+	toDerive = need{decides: true, limits: true} // for a derived Sort, which anything may ask later
+)
 
 // orderOf returns the order of a node's rows as keys that read its columns, or nil. It may add columns to the node for that.
 // Once it has been asked toDecide, it adds no more.
 func (b *binder) orderOf(node Node, want need) []SortKey {
 	switch n := node.(type) {
 	case *Sort:
-		if want.limits || !n.derived {
+		if want.decides || !n.unshown && (want.limits || !n.derived) {
 			return slices.Clip(n.Keys)
 		}
 	case *Filter:
@@ -52,11 +56,24 @@ func (b *binder) orderOf(node Node, want need) []SortKey {
 		if n.Position == nil {
 			n.Position = b.newColumn(positionType)
 		}
+		if !n.asked && !b.inList && !hasOneRow(sourceOf(n)) { // The elements of lists have positions of their own.
+			b.tellApart(n, keys)
+		}
+		if n.asked = true; n.row != nil {
+			keys = append(keys, SortKey{Value: n.row})
+		}
 		return append(keys, SortKey{Value: n.Position})
 	case *Join:
 		return b.orderOfJoin(n, want)
 	}
 	return nil
+}
+
+// tellApart numbers those rows of an Unnest's input that tie in their order, so that the elements of each stay together.
+func (b *binder) tellApart(n *Unnest, order []SortKey) {
+	n.row = b.newColumn(positionType)
+	ties := expr.Window{Partition: mapped(order, func(key SortKey) *expr.Expr { return key.Value }), Calls: []*expr.WindowCall{rowNumber()}}
+	n.Input = &Window{Input: n.Input, Window: ties, Out: []*expr.Expr{n.row}, TellsApart: true}
 }
 
 // orderOfJoin goes by the side that is written first, or whose rows are all kept. DuckDB goes by the larger side, so no order is
@@ -104,16 +121,29 @@ func OrderedInput(node Node) Node {
 	return nil
 }
 
-// inOrder returns a node that gives some rows in their order when it is run. It may have further columns.
-func (b *binder) inOrder(rows Node, want need) Node {
-	keys, source := b.orderOf(rows, want), rows
-	for OrderedInput(source) != nil {
-		source = OrderedInput(source)
+// sourceOf returns the node in whose order another gives its rows when it is run.
+func sourceOf(node Node) Node {
+	for OrderedInput(node) != nil {
+		node = OrderedInput(node)
 	}
-	if _, sorts := source.(*Sort); sorts || keys == nil || hasOneRow(source) {
+	return node
+}
+
+func comesInOrder(rows Node) bool {
+	_, sorts := sourceOf(rows).(*Sort)
+	return sorts || hasOneRow(sourceOf(rows))
+}
+
+// inOrder returns a node that gives some rows in their order when it is run. It may have further columns.
+// The input of a limit gets those in any case, as shared rows do.
+func (b *binder) inOrder(rows Node, want need) Node {
+	if !want.decides && comesInOrder(rows) {
 		return rows
 	}
-	return &Sort{Input: rows, Keys: keys}
+	if keys := b.orderOf(rows, want); keys != nil && !comesInOrder(rows) {
+		return &Sort{Input: rows, Keys: keys}
+	}
+	return rows
 }
 
 // trimmed returns a node's first columns, without those that are there for its order.
@@ -141,42 +171,53 @@ func (b *binder) shared(rows Node, origin Origin) Node {
 	return &Shared{rows, origin}
 }
 
-// orderOfParts returns the order of a UNION ALL if a part has one: part by part, and each in its own. It adds the keys to the union's
-// columns, and to the values that each part gives for those.
-func (b *binder) orderOfParts(all *UnionAll, parts []relation, values [][]*expr.Expr) (keys []SortKey) {
+// orderOfParts returns the Sort, without its input, that a UNION ALL needs if a part has an order: part by part, and each in its own.
+// It adds the keys to the union's columns, and to the values that each part gives for those. Otherwise it returns nil.
+func (b *binder) orderOfParts(all *UnionAll, parts []relation, values [][]*expr.Expr) *Sort {
+	sort, width := &Sort{derived: true, unshown: true}, len(all.Out)
 	add := func(key SortKey, of func(part int) *expr.Expr) {
+		b.spend(0, len(parts))
 		for n := range values {
 			values[n] = append(values[n], of(n))
 		}
-		key.Value = b.newColumn(key.Value.Type)
-		all.Out, keys = append(all.Out, key.Value), append(keys, key)
+		key.Value = b.newColumn(key.Value.Type.WithMeaning(nil))
+		all.Out, sort.Keys = append(all.Out, key.Value), append(sort.Keys, key)
 	}
 	for own, part := range parts {
-		for _, key := range b.orderOf(part.node, toShow) {
-			if keys == nil {
+		sort.unshown = sort.unshown && b.orderOf(part.node, toShow) == nil
+		place := 0 // in sort.Keys. Parts share the keys that are alike, since the part's number comes first.
+		for _, key := range b.orderOf(part.node, toDerive) {
+			if sort.Keys == nil {
 				add(SortKey{Value: number(0)}, number)
 			}
-			b.spend(0, len(parts))
-			add(key, func(n int) *expr.Expr {
-				if n == own {
-					return key.Value
-				}
-				return cast(0, expr.NullValue(), key.Value.Type)
-			})
+			isAlike := func(k SortKey) bool {
+				return k.Value.Type.Equal(key.Value.Type) && k.Descending == key.Descending && k.NullsFirst == key.NullsFirst
+			}
+			for place++; place < len(sort.Keys) && !isAlike(sort.Keys[place]); {
+				place++
+			}
+			if place == len(sort.Keys) {
+				add(key, func(int) *expr.Expr { return cast(0, expr.NullValue(), key.Value.Type) })
+			}
+			values[own][width+place] = key.Value
 		}
 	}
-	return keys
+	if sort.Keys == nil {
+		return nil
+	}
+	return sort
 }
 
-// orderOfGroups returns the order of a grouping's rows in which each stands where its first row did. It adds calls for the keys.
+// orderOfGroups returns the order of a grouping's rows in which each stands where its first row did. It adds a call for that row's keys.
 func (b *binder) orderOfGroups(at int, g *grouping, order []SortKey) []SortKey {
-	b.spend(at, len(order)*len(order))
-	return mapped(order, func(key SortKey) SortKey {
-		first, err := expr.Aggregate{Op: "first", Args: []*expr.Expr{key.Value}, Order: order}.Bind()
-		check(at, err)
-		key.Value = b.add(g, Call{Aggregate: first})
-		return key
-	})
+	values := expr.Pack(mapped(order, func(key SortKey) *expr.Expr { return key.Value })...)
+	first, err := expr.Aggregate{Op: "first", Args: []*expr.Expr{values}, Order: order}.Bind()
+	check(at, err)
+	firsts, keys := b.add(g, Call{Aggregate: first}), slices.Clone(order)
+	for i := range keys {
+		keys[i].Value = expr.MemberAt(firsts, i)
+	}
+	return keys
 }
 
 // orderOfFirst returns that of a first or a last which has none of its own, or nil. Unlike the other aggregates, they are refused without one.

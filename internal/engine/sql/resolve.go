@@ -60,7 +60,7 @@ func (r resolver) resolveAggregate(t *term) *term {
 	}
 	giveBack := r.lateral.mark()
 	own := r.resolved(*t, mapped(t.args, r.resolve)...)
-	if own.block = r.selecting; r.lateral == nil || own.reads(columnTerm) || !own.reads(outerTerm) {
+	if own.block = r.selecting; r.lateral == nil || own.readsOwn() || !own.readsOuter() {
 		return own
 	}
 	giveBack()

@@ -309,7 +309,7 @@ func (k *block) finish(q *query) relation {
 func (k *block) distinct(q *query, all *Project) Node {
 	var order []SortKey
 	if q.order == nil && k.lateral == nil { // A list keeps its own.
-		order = k.orderOf(all.Input, toShow)
+		order = k.orderOf(all.Input, toDerive)
 	}
 	asStored := order == nil
 	for i, t := range k.list.values {
@@ -323,14 +323,16 @@ func (k *block) distinct(q *query, all *Project) Node {
 	for i, t := range k.list.values {
 		chosen.Values = append(chosen.Values, k.groupBy(t.at, g, all.Values[i]))
 	}
-	order = k.orderOfGroups(q.at, g, order)
-	for i, key := range order {
-		order[i].Value = k.passOn(chosen, key.Value)
+	var node Node = chosen
+	if order != nil {
+		order = k.orderOfGroups(q.at, g, order)
+		for i, key := range order {
+			order[i].Value = k.passOn(chosen, key.Value)
+		}
+		node = &Sort{Input: chosen, Keys: order, derived: true, unshown: k.orderOf(all.Input, toShow) == nil}
 	}
-	if chosen.Input = g.over(all.Input); order == nil {
-		return chosen
-	}
-	return &Sort{Input: chosen, Keys: order, derived: true}
+	chosen.Input = g.over(all.Input)
+	return node
 }
 
 // sortKeys returns expressions of the columns of all. A key that is not selected may be added to those.

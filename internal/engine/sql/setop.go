@@ -38,9 +38,9 @@ func (b *binder) combine(q *query, env environment) relation {
 		values[0], values[1] = append(values[0], expr.Bool(true)), append(values[1], expr.Bool(false))
 		all.Out = append(all.Out, b.newColumn(expr.Type{Kind: expr.Boolean}))
 	}
-	var order []SortKey
+	var sort *Sort
 	if q.operator == unionAll && q.order == nil {
-		order = b.orderOfParts(all, parts, values)
+		sort = b.orderOfParts(all, parts, values)
 	}
 	for n, r := range parts {
 		all.Inputs = append(all.Inputs, b.project(r.node, values[n]))
@@ -48,8 +48,8 @@ func (b *binder) combine(q *query, env environment) relation {
 	var node Node = all
 	if q.operator != unionAll {
 		node = b.asSet(q.at, operator, keepsCopies, all, len(names))
-	} else if order != nil {
-		node = &Sort{Input: all, Keys: order, derived: true}
+	} else if sort != nil {
+		sort.Input, node = all, sort
 	}
 	keys, places := make([]*expr.Expr, len(q.order)), placesOf(names)
 	for i, item := range q.order {

@@ -122,7 +122,12 @@ func (b *binder) member(t term, whole *term) *term {
 	return b.resolved(t, whole)
 }
 
-// reads reports whether a resolved term has a part of some kind.
-func (t *term) reads(kind termKind) bool {
-	return t.kind == kind || slices.ContainsFunc(t.args, func(arg *term) bool { return arg.reads(kind) })
+// readsOwn reports whether a resolved term reads a column of its own query, even within an aggregate or a subquery.
+func (t *term) readsOwn() bool {
+	return t.kind == columnTerm || slices.ContainsFunc(t.args, (*term).readsOwn)
+}
+
+// readsOuter reports whether a resolved term has an outerTerm outside of its subqueries.
+func (t *term) readsOuter() bool {
+	return t.kind == outerTerm || t.kind != subqueryTerm && t.kind != listedTerm && slices.ContainsFunc(t.args, (*term).readsOuter)
 }

@@ -103,7 +103,8 @@ func (s *Statement) bind(b *binder) (_ *Query, err error) {
 	check(s.query.at, meaning.CheckConverted(r.node.Columns()))
 	root := b.trimmed(b.inOrder(r.node, toShow), len(r.names))
 	checkTree(root)
-	return &Query{Root: root, Names: distinctNames(r.names)}, nil
+	sort, sorts := sourceOf(root).(*Sort)
+	return &Query{Root: root, AnyOrder: sorts && sort.unshown, Names: distinctNames(r.names)}, nil
 }
 
 // An Error is a refusal, and its place in the text.

@@ -11,6 +11,8 @@ import (
 type Query struct {
 	Root  Node
 	Names []string // of Root's columns. One that is taken has a suffix, as in a file that DuckDB writes
+	// AnyOrder says that the output need not be in the order of Root.
+	AnyOrder bool
 	// ForArrow is for its caller to set, if only Arrow will read the result.
 	ForArrow bool
 }
@@ -110,7 +112,9 @@ type Sort struct {
 	Input Node
 	Keys  []SortKey
 
-	derived bool // it is not in the text, and keeps the order of a DISTINCT's input or of a union's parts
+	// derived says that it is not in the text, and keeps the order of a DISTINCT's input or of a union's parts.
+	// unshown says that this order is not worth sorting the output for.
+	derived, unshown bool
 }
 
 // A SortKey is one expression of an ORDER BY.
@@ -137,6 +141,9 @@ type Unnest struct {
 	Position *expr.Expr // from 1, or nil
 	// Outer says that a row without elements is given once, with NULLs.
 	Outer bool
+
+	row   *expr.Expr // or nil: see tellApart
+	asked bool       // for its order. A limit above may rely on its input from then on
 }
 
 // Window gives each row with the result of each call.
@@ -144,6 +151,8 @@ type Window struct {
 	Input Node
 	expr.Window
 	Out []*expr.Expr
+	// TellsApart says that it only gives a partition's rows different numbers, so it may be given fewer of them.
+	TellsApart bool
 }
 
 // Shared gives the rows of its input, which must be the same in all copies that have one Origin.
