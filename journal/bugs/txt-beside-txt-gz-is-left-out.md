@@ -8,6 +8,8 @@
 
 **Fix.** `text.ParseName` gives its stem, suffix and packing. A `.txt` or `.json` is a note only if nothing shows that the table has that suffix, and a document always is.
 
+**A test of the fix** found that a `manifest.json` beside `.json.gz` files became a row, and that `*.txt` left out a table called `changelog.txt`. The suffix alone no longer decides: a file that could be either refuses the table.
+
 **Cost.** None.
 
 **Test.** `TestNoFileIsLeftOutOrCountedTwiceByItsName`.

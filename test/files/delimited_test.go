@@ -109,6 +109,10 @@ func TestNoFileIsLeftOutOrCountedTwiceByItsName(t *testing.T) {
 	}{
 		{"d/night*.txt*", map[string]string{"night1.txt.gz": row, "night2.txt": row}, ""},
 		{"d", map[string]string{"night1.json.gz": object, "night2.json": object, "README.json": "about it"}, ""},
+		{"d", map[string]string{"e-0.json.gz": object, "e-1.json.gz": object, "manifest.json": object}, ""},
+		{"d", map[string]string{"a.txt.gz": row, "b.txt": row}, "such as *.txt* for both"},
+		{"d/*.txt*", map[string]string{"a.txt.gz": row, "b.txt": row}, ""},
+		{"d/*.txt", map[string]string{"a.txt": row, "changelog.txt": row, "README.txt": row}, ""},
 		{"d#format=csv", map[string]string{"a": row, "b.dat": row, "README.md": "about\nit\n"}, ""},
 		{"d", map[string]string{"part-00000.json": object, "part-00001.json": object, "_SUCCESS": ""}, ""},
 		{"d/*.csv", map[string]string{"part-00000.csv": "", "part-00001.csv": "1\n1\n", "_SUCCESS": ""}, ""},

@@ -42,8 +42,8 @@ func (l *Listing) chooseText(ctx context.Context, options []string) (err error) 
 	if l.Text, err = text.ParseOptions(strings.Join(options, "")); err != nil {
 		return fmt.Errorf("in %s, %w", l.Source, err)
 	}
-	isNote := l.notes()
-	first := slices.IndexFunc(l.Files, func(f File) bool { return l.FormatOf(f) != "" && !isNote(f) })
+	purposeOf := l.purposes()
+	first := slices.IndexFunc(l.Files, func(f File) bool { return l.FormatOf(f) != "" && purposeOf(f) == forRows })
 	isText := first >= 0 && l.Source.Declared() == "" && len(l.deleted) == 0
 	if isText {
 		isText, err = l.lacksParquet(ctx, l.Files[first])
@@ -55,34 +55,52 @@ func (l *Listing) chooseText(ctx context.Context, options []string) (err error) 
 		l.Text = nil
 		return err
 	}
-	return l.keepText(l.Files[first], isNote)
+	return l.keepText(l.Files[first], purposeOf)
 }
 
-// notes returns what tells the files that lie beside a table from its own. A file that was named is never one.
-// In a directory, a .txt or a .json is more often a note than a table, unless something shows that the table's files have that suffix.
-func (l *Listing) notes() func(File) bool {
-	isDocument := func(f File) bool { return !f.named && document.MatchString(path.Base(f.URL)) }
-	isDoubtful := func(n text.Name) bool { return (n.Suffix == "txt" || n.Suffix == "json") && n.Packing == "" }
-	rest := slices.DeleteFunc(slices.Clone(l.Files), isDocument)
-	ofTable, hasOthers := map[string]bool{}, false
-	for _, f := range rest {
-		n := text.ParseName(f.URL)
-		if text.FormatOf(f.URL) != "" && !isDoubtful(n) || isDoubtful(n) && (f.named || sparkPart.MatchString(path.Base(f.URL))) {
-			ofTable[n.Suffix], hasOthers = true, true
+// A purpose is what a file that was found is for.
+type purpose uint8
+
+const (
+	forRows purpose = iota
+	forNotes
+	forEither
+)
+
+// purposes returns what tells the files that lie beside a table from its own. A file that was named is its own.
+// In a directory, a .txt or a .json is more often a note than a table, unless it is asked for, or is named like the table's files.
+func (l *Listing) purposes() func(File) purpose {
+	globbed := func(n text.Name) bool {
+		return n.Suffix != "" && slices.ContainsFunc(l.searches, func(at searchPath) bool { return strings.Contains(strings.ToLower(path.Ext(at.glob)), n.Suffix) })
+	}
+	isDocument := func(f File) bool {
+		return !f.named && (document.MatchString(path.Base(f.URL)) || notice.MatchString(path.Base(f.URL)) && !globbed(text.ParseName(f.URL)))
+	}
+	isDoubtful := func(f File, n text.Name) bool {
+		return (n.Suffix == "txt" || n.Suffix == "json") && n.Packing == "" && !f.named && !sparkPart.MatchString(path.Base(f.URL))
+	}
+	series := func(n text.Name) string { return digitRun().ReplaceAllString(path.Base(n.Stem), "0") + "." + n.Suffix }
+	suffixes, sureSeries, hasOnlyDocuments := map[string]bool{}, map[string]bool{}, true
+	for _, f := range l.Files {
+		if n := text.ParseName(f.URL); text.FormatOf(f.URL) != "" && !isDoubtful(f, n) && !isDocument(f) {
+			suffixes[n.Suffix], sureSeries[series(n)] = true, true
 		}
+		hasOnlyDocuments = hasOnlyDocuments && isDocument(f)
 	}
-	for _, at := range l.searches {
-		for _, suffix := range []string{"txt", "json"} {
-			ofTable[suffix] = ofTable[suffix] || strings.Contains(strings.ToLower(path.Ext(at.glob)), suffix)
+	return func(f File) purpose {
+		switch n := text.ParseName(f.URL); {
+		case isDocument(f) && (!hasOnlyDocuments || !l.Text.Given && !globbed(n)):
+			return forNotes
+		case !isDoubtful(f, n), sureSeries[series(n)], n.Format().Mixes(l.Text.Format), len(suffixes) == 0 && (l.Text.Given || globbed(n)):
+			return forRows
+		case description.MatchString(path.Base(n.Stem)):
+			return forNotes
+		case globbed(n):
+			return forRows
+		case suffixes[n.Suffix]:
+			return forEither
 		}
-	}
-	if len(rest) == 0 && (l.Text.Given || ofTable["txt"] || ofTable["json"]) { // Only these can be meant.
-		return func(File) bool { return false }
-	}
-	return func(f File) bool {
-		n := text.ParseName(f.URL)
-		isAskedFor := l.Text.Given && !hasOthers || n.Format().Mixes(l.Text.Format)
-		return isDocument(f) || isDoubtful(n) && !f.named && !ofTable[n.Suffix] && !isAskedFor
+		return forNotes
 	}
 }
 
@@ -102,21 +120,27 @@ func (l *Listing) lacksParquet(ctx context.Context, named File) (bool, error) {
 }
 
 var (
-	// document matches the names of files that are for people, and companion those that tools keep beside text.
-	document  = re(`(?i)\.(md|rst|html?|pdf|docx?|png|svg|jpe?g)$|^(readme|licen[cs]e|changelog|md5sums?|sha\d+sums?)(\.txt|\.json)?$`)
-	companion = re(`(?i)\.(tbi|csi|gzi|idx|md5|sha\d+|crc)$`)
-	sparkPart = re(`^part-\d+`)
+	// document and notice match the names of files that are for people, though a table could be called like a notice.
+	document = re(`(?i)\.(md|rst|html?|pdf|docx?|png|svg|jpe?g)$|^(readme|md5sums?|sha\d+sums?)(\.txt|\.json)?$`)
+	notice   = re(`(?i)^(licen[cs]e|changelog)(\.txt)?$`)
+	// description matches what an export writes about its files, and companion the files that tools keep beside text.
+	description = re(`(?i)manifest|metadata|schema`)
+	companion   = re(`(?i)\.(tbi|csi|gzi|idx|md5|sha\d+|crc)$`)
+	sparkPart   = re(`^part-\d+`)
+	digitRun    = re(`\d+`)
 )
 
 // keepText leaves the files that are in the format of one. It refuses another that may have rows of the table.
-func (l *Listing) keepText(like File, isNote func(File) bool) error {
+func (l *Listing) keepText(like File, purposeOf func(File) purpose) error {
 	var files []File
 	var skipped []Skipped
 	for _, f := range l.Files {
 		format, name := l.FormatOf(f), text.ParseName(f.URL)
 		switch {
-		case companion.MatchString(f.URL) && !f.named, isNote(f):
+		case companion.MatchString(f.URL) && !f.named, purposeOf(f) == forNotes:
 			skipped = append(skipped, Skipped{f.URL, 1, NotText})
+		case purposeOf(f) == forEither:
+			return fmt.Errorf("%s may be a note, or have rows as %s does: choose the table's files by a glob, such as *.%s* for both", f.URL, like.URL, name.Suffix)
 		case !f.named && temporaryName.MatchString(f.URL) && text.FormatOf(name.Stem) != "":
 			return leftOver(f)
 		case format.Mixes(l.FormatOf(like)):

@@ -18,8 +18,8 @@ const dumpNull = `\N`
 type habits struct {
 	// quotesCells says that some cell is in the file's quotes.
 	quotesCells, singleQuotes, escapedQuotes bool
-	// dumpNulls says that a cell between tabs is dumpNull, and bareBackslashes that a backslash begins none of a dump's escapes.
-	dumpNulls, bareBackslashes bool
+	// dumpNulls says that a cell between tabs is dumpNull. The others say that a backslash begins one of a dump's escapes, or none.
+	dumpNulls, dumpEscapes, bareBackslashes bool
 }
 
 // see must get rows that are not yet split.
@@ -38,8 +38,10 @@ func (h *habits) see(s *Syntax, text []byte, rows []extent) {
 		}
 		if at += next; bytes.HasPrefix(text[at:], []byte(dumpNull)) && isEdge(at-1) && isEdge(at+len(dumpNull)) {
 			h.dumpNulls = true
-		} else if at+1 == len(text) || dumpEscapes[text[at+1]] == 0 {
-			h.bareBackslashes = true
+		} else if isDrive := at >= 2 && text[at-1] == ':' && isEdge(at-3); at+1 == len(text) || dumpEscapes[text[at+1]] == 0 || isDrive && text[at+1] != '\\' {
+			h.bareBackslashes = true // C:\temp has no tab.
+		} else {
+			h.dumpEscapes = true
 		}
 	}
 }
@@ -48,7 +50,7 @@ func sharedHabits(files []*Summary) (all habits) {
 	for _, f := range files {
 		h := f.habits
 		all.singleQuotes, all.escapedQuotes = all.singleQuotes || h.singleQuotes, all.escapedQuotes || h.escapedQuotes
-		all.dumpNulls, all.bareBackslashes = all.dumpNulls || h.dumpNulls, all.bareBackslashes || h.bareBackslashes
+		all.dumpNulls, all.dumpEscapes, all.bareBackslashes = all.dumpNulls || h.dumpNulls, all.dumpEscapes || h.dumpEscapes, all.bareBackslashes || h.bareBackslashes
 	}
 	return all
 }
@@ -64,7 +66,9 @@ func (o *Options) like(table habits, f *Summary) *Options {
 	}
 	switch isOpen := o.quote == nil && o.backslash == nil; {
 	case isDump && isOpen && !table.bareBackslashes && !f.habits.quotesCells:
-		own.quote, own.backslash = new(byte(0)), new(true)
+		if own.quote, own.backslash = new(byte(0)), new(true); !table.dumpEscapes {
+			own.guess = guessedNulls
+		}
 	case table.singleQuotes && o.quote == nil && !f.habits.quotesCells && !f.habits.singleQuotes:
 		own.quote = new(byte('\''))
 	case table.escapedQuotes && o.backslash == nil && f.Quote != 0 && f.Escape != '\\':
@@ -73,6 +77,40 @@ func (o *Options) like(table habits, f *Summary) *Options {
 		return nil
 	}
 	return &own
+}
+
+// With guessedNulls, nothing but its NULLs speaks for a dump, and writers of CSV can spell them so too.
+const guessedQuote, guessedNulls = "quote", "nulls"
+
+// checkGuess fails at a cell that the usual quotes and escapes would give another value, unless the sample has shown which is meant.
+func (s *Syntax) checkGuess(cells []extent, text []byte) error {
+	for _, cell := range cells {
+		value := cell.of(text)
+		isWrapped := len(value) > 1 && value[0] == '"' && value[len(value)-1] == '"'
+		switch {
+		case !s.isDump() && isWrapped && (cell.from == 0 || text[cell.from-1] != s.Quote):
+			return flawAt(cell.from, "this value is in double quotes, and others are in single ones: %s, or #quote=%%27 for the single", advise("quote=%%22"))
+		case s.isDump() && (isWrapped || s.hasUnprovenEscape(value)):
+			return flawAt(cell.from, "the text has \\N as a database's dump does, but the value %q may be of none. If it is a dump, %s, and otherwise #null=%%5CN",
+				brief(value), advise("quote=none&escape=backslash"))
+		}
+	}
+	return nil
+}
+
+func (s *Syntax) hasUnprovenEscape(value []byte) bool {
+	if string(value) == dumpNull {
+		return false
+	}
+	for at := 0; at < len(value); at++ {
+		if value[at] != s.Escape {
+			continue
+		}
+		if at++; s.Guess == guessedNulls || at == len(value) || dumpEscapes[value[at]] == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // checkAlike refuses files that seem to be read in different ways. It is likely that one is judged wrongly, and that would lose or add a row.

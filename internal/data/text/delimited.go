@@ -155,10 +155,13 @@ func (s *Syntax) split(cells []extent, text []byte, row extent, quoted bool) (_ 
 	case err != nil:
 		return cells, err
 	case n == s.Width, n == s.Width+1 && cells[last].from == row.to:
-		if cells = cells[:first+s.Width]; s.isDump() {
+		if cells = cells[:first+s.Width]; s.Guess != "" {
+			err = s.checkGuess(cells[first:], text)
+		}
+		if err == nil && s.isDump() {
 			s.undoEscapes(cells[first:], text)
 		}
-		return cells, nil
+		return cells, err
 	case s.mayEscapeQuote(row.of(text)):
 		return cells, flawAt(row.from, "the row does not have the %d cells of the others. %w", s.Width, errEscapedQuote)
 	case n > s.Width:

@@ -8,6 +8,9 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
+
+	"lockstep/internal/lazy"
 )
 
 var errEmpty = errors.New("it is empty, as a failed export leaves a file: remove it, or write it again")
@@ -29,6 +32,9 @@ func beginDelimited(c *cutter, l *Layout, o *Options) (observer, error) {
 	}
 	if l.isDump() && l.Null == dumpNull {
 		l.Null = "" // Once the escapes are undone, that is text.
+	}
+	if !slices.Contains(o.said, "quote") && (l.Quote == '\'' || l.isDump()) {
+		l.Guess = cmp.Or(o.guess, guessedQuote)
 	}
 	first := t.rows[0]
 	c.firstLine = string(c.text[first.at:min(first.next, first.at+windowBytes)])
@@ -87,16 +93,27 @@ func (c *cutter) chooseReading(o *Options, from int) (*trial, error) {
 	return usual, cmp.Or(usual.misquoted(), usual.doubt)
 }
 
-// chooseSound takes the reading that drops the fewest lines. Among several it takes the widest, if that has tabs or keeps more numbers whole.
+// chooseSound takes the reading that drops the fewest lines. Among several it takes the widest, if that has tabs or explains the others.
 func chooseSound(all []*trial) (*trial, error) {
 	best := slices.MinFunc(all, func(a, b *trial) int { return cmp.Or(a.dropped-b.dropped, b.Width-a.Width) })
 	for _, rival := range all {
-		if rival != best && rival.dropped == best.dropped && best.Delimiter != '\t' && (rival.Delimiter == '\t' || rival.numerals() >= best.numerals()) {
+		if rival != best && rival.dropped == best.dropped && best.Delimiter != '\t' && !best.explains(rival) {
 			return nil, flawAt(best.rows[0].at, "the rows may have %d cells or %d, by their delimiter: %s, or #%s",
 				best.Width, rival.Width, advise("%s", delimOption(best.Delimiter)), delimOption(rival.Delimiter))
 		}
 	}
 	return best, nil
+}
+
+var decimalComma = lazy.Compile(`^ *-?\d+,\d+ *$`)
+
+// explains reports whether a rival's delimiter is plainly a part of its values: commas divide numbers that the rival joins, or semicolons divide numbers with a decimal comma.
+func (t *trial) explains(rival *trial) bool {
+	if t.Delimiter == ',' {
+		return rival.Delimiter != '\t' && t.numerals() > rival.numerals()
+	}
+	hasOtherComma := func(cell string) bool { return strings.Contains(cell, ",") && !decimalComma.MatchString(cell) }
+	return t.Delimiter == ';' && rival.Delimiter == ',' && !slices.ContainsFunc(t.rows, func(r trialRow) bool { return slices.ContainsFunc(r.cells, hasOtherComma) })
 }
 
 func delimOption(delimiter byte) string {

@@ -55,6 +55,9 @@ func TestALineWithOneCellIsDroppedOnlyIfItIsATitle(t *testing.T) {
 func TestRivalReadingsNameTheOptionThatDecides(t *testing.T) {
 	check(t, []example{
 		{"t.csv", "1,5;2,5\n3,5;4,5\n", "error: the rows may have 3 cells or 2, by their delimiter: add #delim=%2C to the table's name, or #delim=;"},
+		{"t.csv#header=false", "s,case,12|7|30|4\n", "error: add #delim=| to the table's name, or #delim=%2C"},
+		{"t.csv#header=false", "s,case,12;7;30;4\n", "error: add #delim=; to the table's name, or #delim=%2C"},
+		{"t.csv", "1;a;2,5\n2;b;3,5\n", "column0:int64 column1:string column2:string / 1|a|2,5 / 2|b|3,5"},
 		{"t.csv", "1,a;b\n2,c;d\n", "column0:int64 column1:string / 1|a;b / 2|c;d"},
 		{"t.txt", "1\t5\ta,b\n2\t6\tc,d\n", "column0:int64 column1:int64 column2:string / 1|5|a,b / 2|6|c,d"},
 		{"t.csv", "X,5\n1,3\n2,4\n", "error: line 1: the first row may be a header, but has numbers where the others do: add #header=false"},
@@ -92,6 +95,26 @@ func TestQuotesAndEscapesAreUndone(t *testing.T) {
 		{"t.tsv#null=", "a\tb\n9\t\\N\n", "a:int64 b:string / 9|\\N"},
 		{"t.tsv#quote=none&escape=backslash", "a\tb\n9\tx\\\\y\n", "a:int64 b:string / 9|x\\y"},
 	})
+}
+
+func TestALateCellThatContradictsGuessedQuotesFails(t *testing.T) {
+	late := func(first, row, odd string) string {
+		return first + strings.Repeat(row, 30_000) + odd + strings.Repeat(row, 90_000)
+	}
+	const nulls, escapes, asks = "a\tb\n1\t\\N\n", "a\tb\n\\N\tx\\ny\n", "error: line 30003: the text has \\N as a database's dump does"
+	check(t, []example{
+		{"t.csv", late("a,b\n", "1,'007'\n", "2,\"x\"\n"), "error: line 30002: this value is in double quotes, and others are in single ones: add #quote=%22"},
+		{"t.tsv", late(nulls, "1\tx\n", "2\t\"x\"\"y\"\n"), asks},
+		{"t.tsv", late(nulls, "1\tx\n", "2\ta\\temp\n"), asks},
+		{"t.tsv", late(escapes, "1\tx\n", "2\ta\\data\n"), asks},
+		{"t.tsv", nulls + "2\tC:\\temp\n", "a:int64 b:string / 1|~ / 2|C:\\temp"},
+		{"t.csv", "a,b\n1,'x'\n2,'y'\n3,'\"z\", w'\n", "a:int64 b:string / 1|x / 2|y / 3|\"z\", w"},
+	})
+	for option, want := range map[string]string{"#null=%5CN": `2|a\temp`, "#quote=none&escape=backslash": "2|a\temp"} {
+		if got := describe("t.tsv"+option, late(nulls, "1\tx\n", "2\ta\\temp\n")); !strings.Contains(got, want) || !strings.Contains(got, "/ 1|~ /") {
+			t.Errorf("%s gives %.200s", option, got)
+		}
+	}
 }
 
 func TestTheFilesOfATableAreReadAlike(t *testing.T) {

@@ -29,6 +29,7 @@ type Options struct {
 	skip                 *int
 	comment, null, empty string
 	names                []string
+	guess                string
 	dates                Reading
 }
 

@@ -97,6 +97,8 @@ type Syntax struct {
 	// Quote is zero if there is none. Escape comes before a quote within quotes, and may be that itself.
 	// With no quote it is zero, or begins the escapes of a dump.
 	Delimiter, Quote, Escape byte `json:",omitempty"`
+	// Guess, unless it is empty, says that only a sample speaks for an unusual Quote or Escape. A cell that speaks against that fails the job.
+	Guess string `json:",omitempty"`
 	// Empty is "keep" or "skip" for rows that have only delimiters. Otherwise one fails the job.
 	Empty string `json:",omitempty"`
 	// Runs says that several delimiters together are one.
