@@ -16,7 +16,7 @@ A flawed trial that drops fewer beats it, and any trial of several columns beats
 
 The evidence for a header is one function, `likeness`: does a row fit the types below it? `X`, `NA` and the like prove nothing.
 
-We hoped for less code, and got more: about 830 lines for 330. The choice among readings is short. But old code guessed where this must know when to ask, and the files of a table are now compared.
+We hoped for less code, and got more: about 900 lines for 330. The choice among readings is short. But old code guessed where this must know when to ask, and the files of a table are now compared.
 
 ## What the drawn test found
 
@@ -36,12 +36,12 @@ We read 2,682 files of the tests of bcftools, hts-specs, bedtools and DuckDB bef
 
 | Files | Are now |
 |--:|---|
-| 2,196 | The same |
+| 2,195 | The same |
 | 391 | Refused, as before. Many are meant to be invalid |
 | 16 | Read, and were refused |
 | 8 | Read differently: ids with underscores, single quotes, maps, and keys with no value |
 | 28 | Refused for a last line with no end, until `lastline=whole` is given |
-| 43 | Refused for a doubt or a flaw. Most had lost their first row, or were one column. In about four the old guess was right, and `header=true` is needed |
+| 44 | Refused for a doubt or a flaw. Most had lost their first row, or were one column. In about five the old guess was right, and an option is now needed |
 
 Of 246 variants of five small files, as people and spreadsheets save them, 240 give what they did. Two BED files lack their last line end, and four files of JSON have dates with no dashes, which are now text as in DuckDB.
 

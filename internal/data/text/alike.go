@@ -89,7 +89,7 @@ func (s *Syntax) checkGuess(cells []extent, text []byte) error {
 		isWrapped := len(value) > 1 && value[0] == '"' && value[len(value)-1] == '"'
 		switch {
 		case !s.isDump() && isWrapped && (cell.from == 0 || text[cell.from-1] != s.Quote):
-			return flawAt(cell.from, "this value is in double quotes, and others are in single ones: %s, or #quote=%%27 for the single", advise("quote=%%22"))
+			return flawAt(cell.from, "this value is in double quotes, which the first rows do not seem to use: %s, or #quote=%%27 for single ones, or #quote=none", advise("quote=%%22"))
 		case s.isDump() && (isWrapped || s.hasUnprovenEscape(value)):
 			return flawAt(cell.from, "the text has \\N as a database's dump does, but the value %q may be of none. If it is a dump, %s, and otherwise #null=%%5CN",
 				brief(value), advise("quote=none&escape=backslash"))

@@ -103,7 +103,7 @@ func TestALateCellThatContradictsGuessedQuotesFails(t *testing.T) {
 	}
 	const nulls, escapes, asks = "a\tb\n1\t\\N\n", "a\tb\n\\N\tx\\ny\n", "error: line 30003: the text has \\N as a database's dump does"
 	check(t, []example{
-		{"t.csv", late("a,b\n", "1,'007'\n", "2,\"x\"\n"), "error: line 30002: this value is in double quotes, and others are in single ones: add #quote=%22"},
+		{"t.csv", late("a,b\n", "1,'007'\n", "2,\"x\"\n"), "error: line 30002: this value is in double quotes, which the first rows do not seem to use: add #quote=%22"},
 		{"t.tsv", late(nulls, "1\tx\n", "2\t\"x\"\"y\"\n"), asks},
 		{"t.tsv", late(nulls, "1\tx\n", "2\ta\\temp\n"), asks},
 		{"t.tsv", late(escapes, "1\tx\n", "2\ta\\data\n"), asks},
