@@ -25,7 +25,7 @@ An independent audit then showed what that cost. With a lab that dropped every f
 **What is left to chance.** A directory's commit is not held, so there only a fault without a delay is certain. The model's ordinary waits are not seeded, since the order of requests is not fixed. Nor is a job's seed for hashing.
 The S3 server, the proxies and DuckDB run on any core. Assertions on a timer's decision remain, such as that no healthy rank is half a second late.
 
-**Cost.** A job without `pause` pays one comparison for each event. `TestFaults` took 1,590 s on six cores, with the machine's other cores at a load of about 100. That is 9,540 core-seconds, where [9,696 were held before](test-time.md).
+**Cost.** A job without `pause` pays one comparison for each event. `TestFaults` took 1,590 s on six cores, with the machine's other cores at a load of about 100. That is 9,540 core-seconds, where [9,696 were held before](test-time.md). A second pass took 1,283 s.
 
 ## Each changed test, and its mutant
 
