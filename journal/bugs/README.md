@@ -381,6 +381,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [links-that-drop-large-packets](links-that-drop-large-packets.md): A worker whose path dropped large packets stalled the job until the end of its life.
 - [list-flag-is-cut-at-a-newline](list-flag-is-cut-at-a-newline.md): A list of keys with one on each line was cut after the first, and the join was on that alone.
 - [list-in-a-note-gains-an-element](list-in-a-note-gains-an-element.md): A plan's note that pointed into itself was copied wrongly, with or without a fault.
+- [list-of-numbers-takes-the-delimiter](list-of-numbers-takes-the-delimiter.md): A CSV file with no header and rows such as `s1,case,12|7|30|4` was split at the bars.
 - [list-of-ordered-categories-is-called-plain](list-of-ordered-categories-is-called-plain.md): `list(impact)` was refused with "impact is plain, which a list would lose".
 - [list-on-the-submitter-fails-a-program](list-on-the-submitter-fails-a-program.md): A program that read `@FILE` with `r.read` failed if the nodes had the listed files and not the list.
 - [listed-iceberg-files-still-undo-a-migration](listed-iceberg-files-still-undo-a-migration.md): After a column was renamed and its name used again, an overwrite from a fresh list of the live files moved its values into the new column.
