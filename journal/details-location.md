@@ -133,7 +133,7 @@ If an unfinished job is copied between a directory and S3, the files that it had
 
 ## What is left open
 
-No store that we use can make a create-once write to one key depend on another key. Each of these is among the [known issues](../docs/known-issues.md), which link to what was tried.
+No store that we use can make a create-once write to one key depend on another key. Each of these is among the [known issues](../README.md#known-issues), which link to what was tried.
 
 - **Between emptying an S3 location and the next job's claim, an old job can still publish.** If it had read its claim
   just before the emptying, files may appear, or `_SUCCESS` over none of its files. That coordinator takes such a `_SUCCESS` back, and if it has died, its

@@ -120,7 +120,7 @@ The output may not be inside an input. Any other comment with `lockstep-` or `lo
 **Files that a step opens itself** are listed after each round. If they have changed, the round is not saved and the job fails. The round is run again if they may have been
 others for a while: an object was written, a declared directory changed in any way, or a link or a directory on the way to a file was replaced. The third time in one round the job fails, and can be resumed.
 A temporary file counts, such as the one that SQLite keeps beside a database: declare the file or a glob, not its directory.
-Some such changes [leave no trace](../docs/known-issues.md#what-lockstep-cannot-prevent), so prefer `r.read`.
+Some such changes [leave no trace](../README.md#known-issues), so prefer `r.read`.
 
 **Libraries** are whatever a Python program may import and what that may import in turn, however it is installed, and Python itself. They are compared by their files' bytes, so installing the same again in the same place changes nothing.
 A job fails if they change while it runs, also if one writes into its own folder, other than in `__pycache__` or a hidden file. Their hashes are cached in `~/.cache/lockstep`. Lab hosts answer for their own, and on Lambda the function's code stands for them.

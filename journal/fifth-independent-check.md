@@ -32,7 +32,7 @@ The six mutants that did not run are all for drawn jobs, and take minutes each.
 | Job | Cause | Now |
 |---|---|---|
 | A sort on lives of 6 s failed in three runs of six | [An open pass outlasted its workers](bugs/an-open-pass-outlasts-its-workers.md) | Fixed. Only the smaller of the script's two tables was run again |
-| A shuffle of 3,000 columns on 64 MiB, and strings of 15 MB on 128 MiB, lose workers | A worker is 2 to 4 MiB larger than 0.1.0's, which peaked at 61 to 63 and at 123 to 124 MiB | [Open](../docs/known-issues.md) |
+| A shuffle of 3,000 columns on 64 MiB, and strings of 15 MB on 128 MiB, lose workers | A worker is 2 to 4 MiB larger than 0.1.0's, which peaked at 61 to 63 and at 123 to 124 MiB | [Open](../README.md#known-issues) |
 | A shuffle whose worker loses the store could not tell | Others now take its buckets, so no further round tells its keys | The script accepts either. That is less than it tested: telling on a real worker's memory is no longer sure to run |
 
 Of the larger worker, 1 to 2 MiB is resident code. A profile of the wide job's heap showed 35 MB in twenty places, the largest of 4 MB, so there was no one thing to take back.

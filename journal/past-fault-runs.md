@@ -60,7 +60,7 @@ An independent review drew jobs and faults from new seeds, recorded what clients
 | `671ff66` | 78 in 8 minutes, with no wrong output. One was flagged because `status` failed while the review had paused the store, which is right | The same |
 | `f24826f` | 129, all exact, with no promise broken. So were 100 at `a4016f8` that aimed at second copies, closings, changes of size and outages | At `a4016f8`, 150 of 162 hold, three of them as ported to today's code. 3 no longer compile, and held once ported. 8 are of limits and inputs that are not handled yet. In one, [workers were killed for their memory](bugs/wide-rows-kill-workers-that-fill-by-pull.md), which is fixed |
 
-The review also aimed at the newest fixes. At `3ac4736` that found five bugs, which are fixed or narrowed. At `cdcdc1b` it found four, which are fixed. At the five later commits it found 11, 7, 4, 1 and 1. The last, and parts of some others, are [known issues](../docs/known-issues.md).
+The review also aimed at the newest fixes. At `3ac4736` that found five bugs, which are fixed or narrowed. At `cdcdc1b` it found four, which are fixed. At the five later commits it found 11, 7, 4, 1 and 1. The last, and parts of some others, are [known issues](../README.md#known-issues).
 
 At `2c1eaee`, independent testers with checkers of their own attacked the core, the clients, the operator's tools and the newest fixes, and found 32 bugs. Others then attacked each fix, and found 24 more, most of them made by a fix or left by it.
 Each is fixed or among the known issues. Nearly every such pass found something, so more are likely to be left.

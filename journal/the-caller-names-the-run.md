@@ -44,3 +44,5 @@ Under the same id, a changed variable is no longer noticed, nor is a finished jo
 
 A Go program with a `Version` resumes its job of 0.1.0 once it is rebuilt: `TestAProgramsJobThatTheLastReleaseLeftUnfinishedIsResumed`. A Python job is known by Lockstep's source, as before, since its saved shares and its shuffles go by that.
 The new command refuses it and changes nothing, and 0.1.0 then finishes it. We tried both with the released executable.
+
+**Still open,** and expected to fail: `test_a_changed_variable_does_not_get_the_old_answer_under_the_same_run_id`.

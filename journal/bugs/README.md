@@ -1,6 +1,6 @@
 # Bugs
 
-An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../../docs/known-issues.md).
+An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../../README.md#known-issues).
 
 - [a-fault-came-after-the-job](a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
 - [a-fill-through-the-store-outlasts-its-step](a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.

@@ -15,3 +15,5 @@ A date that Spark wrote as 1000-03-01 in its legacy calendar was 1000-03-07 in a
 **Cost.** Only for such columns, of which a step gets no dictionary.
 
 **Test.** `test_python_gets_old_legacy_values_as_spark_reads_them`.
+
+**Still open,** and expected to fail: `test_a_result_s_dataset_has_old_legacy_dates_as_spark_reads_them`.

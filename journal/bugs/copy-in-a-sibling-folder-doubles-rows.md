@@ -15,3 +15,5 @@ A file with a unique name was read twice if it had been copied from `night/` to 
 **Cost.** Only files that agree with another in size and footer are read.
 
 **Test.** `TestACopyWithAUniqueNameIsRefusedInAnyFolder`. Its last step shows what is left, which is [a limit](../../docs/tables.md#what-a-table-cannot-show): Spark, DuckDB, pyarrow and Polars read both files too.
+
+**Still open,** and expected to fail: `test_a_copy_of_pyarrow_s_file_in_a_numbered_folder_does_not_count`.

@@ -22,3 +22,5 @@ We read 1,161 files of about ten writers before and after. The first try refused
 **Open.** A flip that leaves a valid file, as in a name, a bound, or a value in a page with no checksum. Other writers' pages are not held to this rule, since we do not know what they may leave in them.
 
 **What is left is [a limit](../../docs/tables.md#what-a-table-cannot-show).** The damaged file can equal a sound one byte for byte. `test_damage_that_leaves_a_valid_file_is_read_as_pyarrow_reads_it` shows it.
+
+**Still open,** and expected to fail: `test_a_flipped_bit_in_a_page_with_no_checksum_gives_no_other_value`.

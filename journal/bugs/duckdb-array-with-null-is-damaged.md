@@ -16,5 +16,5 @@
 in the batch have as many, as arrays do: `TestNullsWithSeveralSlotsAreDamageUnlessAllListsHaveAsMany`. Where lists do have one size, [the values that are left over](damaged-repetition-gives-other-values.md) in a plain or dictionary page show the damage,
 unless they are few enough to pass for the padding of its last run.
 
-**What is left is [a limit](../../docs/tables.md#what-a-table-cannot-show).** It is that last case: `TestDamageThatLooksLikeDuckDBsNullArrayIsReadAsOne`. It was removed with the fix, and an independent check found that it still shows the gap. Its levels and statistics are those of a sound NULL array, so only a reader that refuses every such array can refuse it.
+**What is left is [a limit](../../docs/tables.md#what-a-table-cannot-show).** It is that last case: `TestGapDamageThatLooksLikeDuckDBsNullArrayIsReadAsOne`. It was removed with the fix, and an independent check found that it still shows the gap. Its levels and statistics are those of a sound NULL array, so only a reader that refuses every such array can refuse it.
 That test long showed nothing: it cleared levels that the batch did not have, and asked only that the file be read. It sets them, and demands the NULL.

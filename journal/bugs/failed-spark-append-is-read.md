@@ -14,4 +14,4 @@ The files of a Spark append that had died between its tasks' commits were read, 
 
 **Test.** `TestASparkJobThatHasNotFinishedIsRefused`, which used to demand the wrong reading. Two tests of hidden directories now use another name than `_temporary`.
 
-**What is left is [a limit](../../docs/tables.md#what-a-table-cannot-show).** An append that has left no file in `_temporary/` looks like files that were added by hand: `TestAFailedSparkAppendThatLeftNoTraceIsRead`. No fix is possible. `_SUCCESS` is empty, and no file says how many tasks its job had, so the names and bytes are just those of a finished append with fewer tasks. Only the times differ, and a copy of a sound table can have the same.
+**What is left is [a limit](../../docs/tables.md#what-a-table-cannot-show).** An append that has left no file in `_temporary/` looks like files that were added by hand: `TestGapAFailedSparkAppendThatLeftNoTraceIsRead`. No fix is possible. `_SUCCESS` is empty, and no file says how many tasks its job had, so the names and bytes are just those of a finished append with fewer tasks. Only the times differ, and a copy of a sound table can have the same.

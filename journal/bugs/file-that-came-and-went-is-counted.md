@@ -15,6 +15,6 @@ No trace says whether it matched. So from then on such files are taken for tempo
 
 **Cost.** One more round whenever such files begin to come and go.
 
-**Limit.** A stray file is missed if the directory gains or loses another in that round, or had a temporary one in the attempt before. S3 keeps no trace at all: `test_a_step_that_lists_a_bucket_itself_sees_an_object_that_comes_and_goes`. To see what the step saw we would have to sit under every library that can list, C++ included. So it is [a stated limit](../../docs/programs.md#what-a-program-must-see-to-itself), and `r.read` is the way round it.
+**Limit.** A stray file is missed if the directory gains or loses another in that round, or had a temporary one in the attempt before. S3 keeps no trace at all: `test_a_step_that_lists_a_bucket_itself_counts_no_object_that_comes_and_goes`. To see what the step saw we would have to sit under every library that can list, C++ included. So it is [a stated limit](../../docs/programs.md#what-a-program-must-see-to-itself), and `r.read` is the way round it.
 
 **Test.** The cases with globs of `test_a_round_that_may_have_read_other_files_is_run_again`, and `test_a_temporary_file_of_every_step_costs_its_job_one_round`.

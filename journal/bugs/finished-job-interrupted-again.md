@@ -13,7 +13,7 @@
 **Second fix.** Those 3 s also had to do for the inputs. Now, if the location holds this command's job and a `_SUCCESS`, there is nothing to stop and only the inputs are in question. The command then says
 that it is checking them, and waits for up to 25 s, which is what its orderly end leaves. A second Ctrl-C ends it at once. The test is `TestAFinishedJobHasSucceededThoughItIsInterruptedAndItsInputsAreSlowToList`.
 
-**A stated limit.** If the inputs cannot be listed even then, or the interrupt comes while the program is being built, the command exits with 1. `finished-job-interrupted-while-it-lists.py` in `test/known` shows it.
+**Open.** If the inputs cannot be listed even then, or the interrupt comes while the program is being built, the command exits with 1. `finished-job-interrupted-while-it-lists.py` in `test/known` shows it.
 No fix is possible. Until it has the listing and the executable, the command sees just the same whether they have changed or not. Status 0 would pass an old output off as that of new inputs, and to wait
 without end would ignore the interrupt. Status 1 says to run the command again, which does no harm.
 

@@ -11,3 +11,5 @@ The default printed format, given as a table, had the text `\N` for NULL, text f
 **Cost.** A file with no NULL shows nothing: `C:\temp` is valid both ways. It is read as DuckDB reads it, unless `quote=none&escape=backslash` is given.
 
 **Test.** `TestWhatIsPrintedIsReadBackAsItsRows`, `TestQuotesAndEscapesAreUndone`.
+
+**Still open,** and expected to fail: `test_printed_tsv_with_no_null_is_read_back_as_its_values`.

@@ -35,6 +35,6 @@ passes INT96 through, so it now advises a filter, or DuckDB.
 | Search for a part of the lifetime | Every large Spark table would have its timestamps read twice, for a rare case |
 
 A date that only a later round meets still fails the job. To mend that, the coordinator would have to give up all saved rounds at a step's request, which it does only for lost objects.
-`test_far_int96_dates_that_the_search_has_missed_cost_round_1_and_not_the_job` and `test_a_far_int96_date_that_only_a_later_round_meets_fails_the_job` show both.
+`test_far_int96_dates_that_the_search_has_missed_cost_round_1_and_not_the_job` and `test_a_far_int96_date_that_only_a_later_round_meets_is_read` show both.
 
 **Why no type holds both.** Arrow's timestamps have 64 bits, and 9999-12-31 in nanoseconds needs 68. So such a column cannot be given as timestamps, here or in `dataset()`.

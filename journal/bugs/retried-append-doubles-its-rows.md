@@ -27,3 +27,5 @@ Now only a commit that removed one of those very files counts, empty partitions 
 **Cost.** The refusal comes after the job has run, and leaves its files to the vacuum. Iceberg keeps 1,000 records, about 100 KB.
 
 **Tests.** python/tests/test_defaults.py. `test_without_a_txn_each_call_commits` demanded the doubling, and is gone.
+
+**Still open,** and expected to fail: `test_a_retry_that_writes_its_input_again_doubles_no_rows` and `test_a_retry_doubles_no_rows_that_another_writer_has_written_again`.

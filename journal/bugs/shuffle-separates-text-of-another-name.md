@@ -15,3 +15,5 @@ Our first patterns knew only a time of day and a missing zone. An independent te
 **Cost.** Two patterns on 100 values of each chunk. A program that shuffles by version numbers in text, and then by a count, now needs a group.
 
 **Test.** `test_text_that_spells_values_is_compared_with_a_key_of_another_name`.
+
+**Still open,** and expected to fail: `test_a_few_numbers_among_words_meet_a_key_of_another_name`.

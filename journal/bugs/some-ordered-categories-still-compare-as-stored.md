@@ -21,3 +21,5 @@ So the order cannot be honoured, and our answer is that of pandas on the file. A
 A partition by pandas' categories is text, as when pandas writes it.
 
 Shown by `test_the_chunks_of_a_table_give_its_categories_one_order` and the three tests after it in `python/tests/test_meaning_edges.py`.
+
+**Still open,** and expected to fail: `test_ordered_numbers_in_a_file_of_pandas_keep_their_order`.

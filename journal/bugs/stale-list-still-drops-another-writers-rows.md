@@ -18,4 +18,4 @@ An overwrite from an old list of a table's files still removed a later commit's 
 
 **Cost.** An overwrite from a list that leaves out files on purpose fails, and only after its job has run. Give the table and a filter. A list of outside files has all of an Iceberg target's data manifests read once.
 
-**Later.** These checks gave way to [one rule](../overwrite-from-the-table-itself.md): a table's files are refused before the job. What was open is a stated limit, which `test_files_outside_the_table_that_it_no_longer_has_replace_whatever_it_holds` shows.
+**Later.** These checks gave way to [one rule](../overwrite-from-the-table-itself.md): a table's files are refused before the job. What was open still is, as `test_an_old_list_of_imported_files_replaces_no_later_commit` shows.

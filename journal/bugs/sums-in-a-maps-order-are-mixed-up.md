@@ -9,4 +9,4 @@ the same calls. Go has no setting that fixes the order of a map. So nothing was 
 
 **What to do.** Sort the keys, or reduce the whole map in one call.
 
-**Test.** `test_equal_collectives_are_matched_by_their_order_alone` has such a loop, in Python and with a fixed order for each rank, so that it does not depend on chance.
+**Test.** `test_equal_collectives_in_different_orders_are_not_mixed` has such a loop, in Python and with a fixed order for each rank, so that it does not depend on chance.

@@ -21,4 +21,4 @@ They differ only in what they do with the results afterwards.
 To compare the lines would fail the right one too, and any program in which one rank makes a collective in a branch of its own. To fail only ranks that pass the same lines in different orders would miss this
 case, which has four lines, and would fail a right loop in which each rank in turn takes such a branch. So nothing was built.
 
-**Test.** `test_equal_collectives_are_matched_by_their_order_alone` shows [the limit](../../docs/programs.md#what-a-program-must-see-to-itself). MPICH 5.0.3 gives the same 1,001 for both sums, with status 0.
+**Test.** `test_equal_collectives_in_different_orders_are_not_mixed` shows [the limit](../../docs/programs.md#what-a-program-must-see-to-itself). MPICH 5.0.3 gives the same 1,001 for both sums, with status 0.

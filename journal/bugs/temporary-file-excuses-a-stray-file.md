@@ -19,3 +19,5 @@ An independent test of our first fix failed right jobs whose temporary files did
 **Cost.** None unless temporary files come and go. A temporary file like the inputs costs two attempts, not one.
 
 **Test.** `test_a_temporary_file_excuses_no_stray_file_in_its_own_directory`.
+
+**Still open,** and expected to fail: `test_a_step_sees_no_stray_file_that_comes_under_one_name_in_every_attempt` and `test_a_step_that_lists_a_bucket_itself_counts_no_object_that_comes_and_goes`.

@@ -11,3 +11,5 @@ A cut VCF, BED or GFF3 file gave a depth of 56 for 5678, and lost its other rows
 **Cost.** Files that were typed by hand may need the option: 28 of the 1,792 in the tests of bcftools, hts-specs and bedtools do.
 
 **Test.** `TestALastLineWithNoEndFailsWhereWritersEndIt`.
+
+**Still open,** and expected to fail: `test_a_csv_file_that_is_cut_gives_no_other_sum`.

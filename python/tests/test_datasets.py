@@ -100,13 +100,18 @@ def test_a_result_s_dataset_has_far_dates_beside_a_column_of_nanoseconds(keys):
     assert dataset.to_table().sort_by("k").equals(wanted) and again.to_table().sort_by("k").equals(wanted)
 
 
-def test_a_result_s_dataset_raises_if_one_column_has_far_dates_and_nanoseconds():
-    """A limit that docs/python.md states: Arrow's timestamps have 64 bits."""
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(lockstep.Error, match="'at' goes beyond .* also needs nanoseconds"),
+    reason="a known issue",
+)
+def test_a_result_s_dataset_has_a_column_of_far_dates_and_nanoseconds():
+    """It raises, since Arrow's timestamps have 64 bits."""
     os.mkdir("t")
     for name, at in ("far", pa.array([datetime.datetime(9999, 12, 31)])), ("fine", pa.array([1], pa.timestamp("ns"))):
         pq.write_table(pa.table({"at": at}), f"t/{name}.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
-    with pytest.raises(lockstep.Error, match="'at' goes beyond .* also needs nanoseconds"):
-        lockstep.sql("SELECT * FROM t", tables={"t": "t"}, out="out", workers=1, no_namespaces=True).dataset()
+    dataset = lockstep.sql("SELECT * FROM t", tables={"t": "t"}, out="out", workers=1, no_namespaces=True).dataset()
+    assert sorted(at.year for at in dataset.to_table()["at"].to_pylist()) == [1970, 9999]
 
 
 BORN = datetime.datetime(1965, 3, 4, 5, 6, 7)

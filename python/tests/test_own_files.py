@@ -1,5 +1,6 @@
 """An overwrite takes a table's own rows only from the table itself."""
 
+import contextlib
 import glob
 import os
 import threading
@@ -124,15 +125,20 @@ def test_a_table_is_remade_from_files_that_it_has_imported_once_it_is_emptied(im
         assert by_k(importer.read()) == by_k(ROWS)
 
 
-def test_files_outside_the_table_that_it_no_longer_has_replace_whatever_it_holds(importer):
-    """A limit that docs/python.md states."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_an_old_list_of_imported_files_replaces_no_later_commit(importer):
+    """It does, since the files look like any others outside the table. The history still has that commit."""
     old_list = importer.files()
     importer.load().overwrite(OTHER)
     replaced = importer.version()
-    copy(old_list, importer.load(), mode="overwrite")
-    assert by_k(importer.read()) == by_k(ROWS)
-    importer.restore(replaced)
-    assert by_k(importer.read()) == by_k(OTHER)
+    with contextlib.suppress(lockstep.Refused):
+        copy(old_list, importer.load(), mode="overwrite")
+    left = by_k(importer.read())
+    if left != by_k(OTHER):
+        importer.restore(replaced)
+        if (left, by_k(importer.read())) != (by_k(ROWS), by_k(OTHER)):
+            pytest.fail("this is worse than the known issue")
+    assert left == by_k(OTHER)
 
 
 @pytest.mark.parametrize("source", ["delta/_staging/tonight.parquet", "delta/.staging/tonight.parquet", "delta2"])

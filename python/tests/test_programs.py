@@ -295,15 +295,17 @@ def test_ops_in_other_orders_fail_the_job_behind_a_function_that_is_given_self(r
         run(BEST_IN_TWO_ORDERS % f"def best(self, a, b): return {helper}(self, a, b)")
 
 
-def test_equal_collectives_are_matched_by_their_order_alone(run):
-    """This is a stated limit, which MPI has too: a right program may make the very same calls."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_equal_collectives_in_different_orders_are_not_mixed(run):
+    """They are, as in MPI: a right program may make the very same calls."""
     program = """
         def step(r):
             counts = {"rows": 1, "bytes": 1000} if r.rank else {"bytes": 1000, "rows": 1}
             sums = {name: r.all_reduce(n, "sum") for name, n in counts.items()}
             r.write({"rows": [sums["rows"]], "bytes": [sums["bytes"]]})
         """
-    assert run(program, workers=2).dataset().to_table().to_pylist() == [{"rows": 1001, "bytes": 1001}] * 2
+    with contextlib.suppress(lockstep.Failed):
+        assert run(program, workers=2).dataset().to_table().to_pylist() == [{"rows": 2, "bytes": 2000}] * 2
 
 
 def test_a_call_that_is_interrupted_fails_the_job_even_if_the_step_goes_on(run):
@@ -661,8 +663,9 @@ def test_a_job_ends_if_its_input_is_written_in_every_attempt(run):
 
 
 @pytest.mark.usefixtures("put_input")
-def test_a_step_that_lists_a_bucket_itself_sees_an_object_that_comes_and_goes(run):
-    """This is a stated limit: no later listing shows that the object was there."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_step_that_lists_a_bucket_itself_counts_no_object_that_comes_and_goes(run):
+    """It does, and no later listing shows that the object was there."""
     step = """
         def step(r):
             meddles = first(r, 0)
@@ -670,7 +673,8 @@ def test_a_step_that_lists_a_bucket_itself_sees_an_object_that_comes_and_goes(ru
             r.write({"n": [len(bucket.get_file_info(pyarrow.fs.FileSelector("test/in")))]})
             if meddles: bucket.delete_file("test/in/stray")
         """
-    assert run(IN_A_BUCKET + step, workers=1).dataset().to_table()["n"].to_pylist() == [2]
+    with contextlib.suppress(lockstep.Failed):
+        assert run(IN_A_BUCKET + step, workers=1).dataset().to_table()["n"].to_pylist() == [1]
 
 
 @pytest.mark.parametrize("swapped", ["current", "tables", "tables/part"])

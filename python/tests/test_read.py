@@ -294,11 +294,13 @@ def test_far_int96_dates_that_the_search_has_missed_cost_round_1_and_not_the_job
     assert [sorted(at.year for at in column.to_pylist()) for column in found.columns] == [[2020, 2020, 9999, 9999]] * 8
 
 
-def test_a_far_int96_date_that_only_a_later_round_meets_fails_the_job():
-    """A limit that docs/python.md states: the saved rounds have seen nanoseconds."""
+@pytest.mark.xfail(
+    strict=True, raises=pytest.RaisesExc(lockstep.Failed, match='column "t0" .* 9999-01-01'), reason="a known issue"
+)
+def test_a_far_int96_date_that_only_a_later_round_meets_is_read():
+    """The job fails, since its saved rounds have seen nanoseconds."""
     write_far_dates_beyond_the_search()
-    with pytest.raises(lockstep.Failed, match=r'column "t0" .* 9999-01-01'):
-        run("def step(r): return r.number == 1 or r.read(r.args, 't0').read_all()[:0]", "t", workers=1)
+    run("def step(r): return r.number == 1 or r.read(r.args, 't0').read_all()[:0]", "t", workers=1)
 
 
 def test_int96_that_its_unit_would_change_fails_the_job_and_the_advice_works():

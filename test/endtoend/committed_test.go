@@ -9,6 +9,7 @@ import (
 
 	"lockstep"
 	"lockstep/locksteptest"
+	"lockstep/test/duck"
 )
 
 // output makes a job's output at a name in the left table, with the keys 0 to 49, and returns its files' names there.
@@ -147,13 +148,19 @@ func TestASparkJobThatHasNotFinishedIsRefused(t *testing.T) {
 	})
 }
 
-// It shows a limit of docs/tables.md: the second file is half of an append, whose abort has removed _temporary.
-func TestAFailedSparkAppendThatLeftNoTraceIsRead(t *testing.T) {
+// The second file is half of an append, whose abort has removed _temporary. It should be left out, or the table refused.
+// This known issue is expected to show.
+func TestGapAFailedSparkAppendThatLeftNoTraceIsRead(t *testing.T) {
 	c := newTableTrial(t, false)
 	c.put("part-00000-6f15e379-0541-4f44-a980-81066051dbe8-c000.snappy.parquet", "i AS k")
 	c.putText("_SUCCESS", "")
 	c.put("part-00000-0b7c1d52-93aa-4c0e-8f61-2d4e5a6b7c8d-c000.snappy.parquet", "i + 1 AS k")
-	c.joins(c.at(""), "FROM range(50) t(k) UNION ALL FROM range(1, 51)")
+	out := c.newOut()
+	result := c.join(c.at(""), out)
+	if result.Status != 0 || value[int64](t, "SELECT count(*) - count(DISTINCT k) FROM "+duck.Quote(out+"/*.parquet")) == 0 {
+		t.Fatalf("this gap has closed, so take it off the known issues: %s", result)
+	}
+	t.Log("expected failure: the failed append's rows are in the output")
 }
 
 func TestFilesThatDatabricksHasNotCommittedAreRefused(t *testing.T) {

@@ -1,12 +1,10 @@
-// Package known shows the issues of docs/known-issues.md that take whole processes. Each script in
+// Package known shows the README's known issues that take whole processes. Each script in
 // testdata is expected to fail. Once its bug is fixed, it gives way to a test beside the code.
 //
 // Those in testdata/slow take long, or depend on chance or timing.
 // So CI leaves them out, and "make known" runs them.
 //
-// Those in testdata/limits show a limit that the documents state, and pass.
-//
-// The other known issues have tests whose names begin with TestGap.
+// The other known issues have tests whose names begin with TestGap, or in Python a strict xfail.
 package known
 
 import (
@@ -46,7 +44,7 @@ func runScripts(t *testing.T, patterns []string, judge func(t *testing.T, result
 		t.Fatal(err)
 	}
 	here := filepath.Join(root, "test/known/testdata")
-	env := []string{"CASE_BINARY=" + command.Binary(t), "CASE_VERSITYGW=" + server, "PYTHONPATH=" + here + "/harness"}
+	env := []string{"CASE_BINARY=" + command.Binary(t), "CASE_VERSITYGW=" + server, "PYTHONPATH=" + here + "/harness:" + root + "/python/src"}
 	for _, pattern := range patterns {
 		scripts, _ := filepath.Glob(filepath.Join(here, pattern))
 		for _, script := range scripts {
@@ -67,15 +65,6 @@ func runScripts(t *testing.T, patterns []string, judge func(t *testing.T, result
 			})
 		}
 	}
-}
-
-func TestLimitsAreAsStated(t *testing.T) {
-	t.Parallel()
-	runScripts(t, []string{"limits/*.py"}, func(t *testing.T, result command.Result) {
-		if result.Status != holds {
-			t.Error(result)
-		}
-	})
 }
 
 func TestKnownIssuesStillShow(t *testing.T) {

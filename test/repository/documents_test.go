@@ -91,14 +91,25 @@ func TestTheWalkthroughNamesWhatItsLinksDeclare(t *testing.T) {
 }
 
 func TestTheReadmeIsShortAndCountsTheOpenBugs(t *testing.T) {
-	readme := read(t, "README.md")
+	readme, issues, _ := bytes.Cut(read(t, "README.md"), []byte("\n## Known issues\n"))
 	if words := len(bytes.Fields(readme)); words > 700 {
-		t.Errorf("README.md has %d words, and should have at most 700", words)
+		t.Errorf("README.md has %d words before its known issues, and should have at most 700", words)
 	}
-	bugs, _, _ := bytes.Cut(read(t, "docs/known-issues.md"), []byte("## What Lockstep cannot prevent"))
-	open := bytes.Count(bugs, []byte("\n| ")) - bytes.Count(bugs, []byte("\n| What happens"))
-	if !bytes.Contains(readme, fmt.Appendf(nil, "[%d bugs are open]", open)) {
-		t.Errorf("README.md should say that %d bugs are open", open)
+	if bytes.Contains(issues, []byte("\n## ")) {
+		t.Error("the known issues should be the last section of README.md")
+	}
+	open, grave := 0, 0
+	for i, table := range bytes.Split(issues, []byte("\n### "))[1:] {
+		bugs := bytes.Count(table, []byte("\n| ")) - 1 // Its header is none.
+		open += bugs
+		if bytes.HasPrefix(table, []byte("Wrong answers")) || bytes.HasPrefix(table, []byte("Lost data")) {
+			if grave += bugs; grave != open {
+				t.Errorf("table %d of the known issues has wrong answers or losses, which should stand first", i+1)
+			}
+		}
+	}
+	if count := fmt.Appendf(nil, "[%d bugs are open](#known-issues). **%d of them ", open, grave); !bytes.Contains(readme, count) {
+		t.Errorf("README.md should say %q", count)
 	}
 }
 

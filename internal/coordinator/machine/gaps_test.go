@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// These tests show rows of docs/known-issues.md. Each fails once its bug is gone.
+// These tests show known issues of the README. Each fails once its bug is gone.
 
 func TestGapAReplacedWorkerGetsItsRankBackIfTheLogHasLostItsBar(t *testing.T) {
 	s := newHarness(t, 2)

@@ -139,8 +139,8 @@ func TestNullsWithSeveralSlotsAreDamageUnlessAllListsHaveAsMany(t *testing.T) {
 	}
 }
 
-// It shows a limit of docs/tables.md.
-func TestDamageThatLooksLikeDuckDBsNullArrayIsReadAsOne(t *testing.T) {
+// Reading should fail. This known issue is expected to show.
+func TestGapDamageThatLooksLikeDuckDBsNullArrayIsReadAsOne(t *testing.T) {
 	type row struct {
 		Array []int64 `parquet:"array,optional,list"`
 	}
@@ -150,6 +150,10 @@ func TestDamageThatLooksLikeDuckDBsNullArrayIsReadAsOne(t *testing.T) {
 	damaged.Columns[0].Def = []byte{0, 0}
 	f = open(t, write(t, f.Schema, WriteOptions{}, damaged))
 	f.Writer = "DuckDB"
+	if err := eachBatch(f, 0, f.Rows, ReadOptions{}, func(*columnar.Batch) {}); err != nil {
+		t.Fatalf("this gap has closed, so take it off the known issues: %v", err)
+	}
+	t.Log("expected failure: the damage is read as a NULL")
 	null := fileOf(t, []row{{}})
 	ct.SameRows(t, readRows(t, f, 0, f.Rows, ReadOptions{}), readRows(t, null, 0, null.Rows, ReadOptions{}))
 }

@@ -32,6 +32,13 @@ def lockstep(*args, timeout=180, **options):
     return done
 
 
+def python_package():
+    """Returns the project's Python package, set to run the command under test."""
+    import lockstep as package, lockstep._command
+    package._command.EXECUTABLE = Path(BIN)
+    return package
+
+
 def program(source):
     """Writes a Python program into a folder of its own, and returns its path."""
     path = Path(tempfile.mkdtemp(dir=TMP)) / "program.py"

@@ -1,5 +1,5 @@
 """The command of a finished job is run again, and is interrupted while its inputs are slow to be listed.
-Without the listing it cannot tell that the output is this job's. So it says that, exits with 1, and leaves the output alone.
+It should exit with 0, since the output is committed. It exits with 1: without the listing it cannot tell that the output is this job's.
 """
 import threading
 
@@ -16,6 +16,10 @@ again = start(*join)
 if not listing.wait(60):
     cannot("the inputs were not listed")
 again.send_signal(signal.SIGINT)
-assert again.wait(60) == 1
-assert "cannot tell whether" in (said := again.stdout.read()), said
+status = again.wait(60)
 assert holds(TMP / "out", query)
+if status != 0:
+    said = again.stdout.read()
+    assert status == 1 and "cannot tell whether" in said, said
+    bug("status 1 over a committed output")
+held()
