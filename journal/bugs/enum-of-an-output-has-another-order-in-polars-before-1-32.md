@@ -13,3 +13,5 @@ Polars before 1.32 silently sorted an enum that had passed through a job by the 
 **Cost.** A comparison for each value of an enum.
 
 **Test.** `test_an_enums_dictionary_has_its_order_and_its_bounds_only_what_is_there`.
+
+**Still open,** and expected to fail: `test/known/testdata/slow/older-polars-sorts-a-plain-enum-wrongly.py`.

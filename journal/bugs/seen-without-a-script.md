@@ -1,8 +1,8 @@
 # Seen without a script
 
-Independent tests saw these costs and misleading messages, which have no test and for which no fix has been tried.
+Independent tests and reviews found these costs, leftovers and misleading messages, which are open and have no test.
 
-They were seen at 493d090c, and have not been run again.
+They were seen at 493d090c, and most have not been run again.
 
 ## Costs of joins and queries
 
@@ -32,3 +32,12 @@ They were seen at 493d090c, and have not been run again.
 - A row that is too large after a spill names a scratch object. A refusal about a frame names a temporary file.
 - `status` says that the same command resumes a killed job of 0.1.0, and that command is refused. A query without `--out` is told that it resumes. A night that failed on a bad cast is told to run the same command again.
 - Of 545 failures on damaged gzip files, 120 did not say "damaged" or "cut short".
+
+## Leftovers
+
+These only take room. They come from the journal and from reading the code.
+
+- A lost reply to the request that begins an upload can leave an empty twin of it on MinIO, which lists uploads only by their exact key.
+- versitygw [keeps a part](../third-independent-check.md) that arrives while its upload is aborted.
+- A killed worker leaves [its stand-in links](list-on-the-submitter-fails-a-program.md).
+- A killed query's answer stays in its folder for seven days, unless that machine runs another query.
