@@ -14,4 +14,4 @@ Polars before 1.32 silently sorted an enum that had passed through a job by the 
 
 **Test.** `test_an_enums_dictionary_has_its_order_and_its_bounds_only_what_is_there`.
 
-**Still open,** and expected to fail: `test/known/testdata/slow/older-polars-sorts-a-plain-enum-wrongly.py`.
+**Still open,** and expected to fail: `test/known/testdata/slow/older-polars-misreads-some-enums.py`.

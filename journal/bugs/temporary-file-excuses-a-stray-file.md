@@ -14,10 +14,10 @@ Excusing only SQLite's names would fail programs that keep a lock there, which t
 
 An independent test of our first fix failed right jobs whose temporary files did not match their glob, or had no suffix beside a README. It also passed strays in a new folder, and in a directory that has only folders. Those are mended.
 
-**What is left.** A stray file that comes under one name in two attempts in a row, one that another machine puts into such a directory on NFS, and [what S3 keeps no trace of](file-that-came-and-went-is-counted.md).
+**What is left.** A stray file that comes under one name in two attempts in a row, one that is named like a temporary file, one in a new folder that has no `=` and lies beside only files, one that another machine puts into such a directory on NFS, and [what S3 keeps no trace of](file-that-came-and-went-is-counted.md).
 
 **Cost.** None unless temporary files come and go. A temporary file like the inputs costs two attempts, not one.
 
 **Test.** `test_a_temporary_file_excuses_no_stray_file_in_its_own_directory`.
 
-**Still open,** and expected to fail: `test_a_step_sees_no_stray_file_that_comes_under_one_name_in_every_attempt` and `test_a_step_that_lists_a_bucket_itself_counts_no_object_that_comes_and_goes`.
+**Still open,** and expected to fail: `test_a_step_sees_no_stray_file_that_comes_under_one_name_in_every_attempt`, `test_a_step_sees_no_stray_file_in_a_new_folder_beside_a_temporary_file` and `test_a_step_that_lists_a_bucket_itself_counts_no_object_that_comes_and_goes`.

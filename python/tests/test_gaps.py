@@ -60,6 +60,23 @@ def step(r):
         assert answer() == ["in/a.txt"]
 
 
+def test_a_step_sees_no_stray_file_in_a_new_folder_beside_a_temporary_file():
+    program = """
+# lockstep-input: in
+import glob, os
+def step(r):
+    os.system("sleep 0.02; touch in/genes.db-wal; rm in/genes.db-wal; echo >> attempts")
+    meddles = os.path.getsize("attempts") == 2
+    if meddles: os.system("mkdir in/new; touch in/new/stray.txt")
+    r.write({"v": glob.glob("in/**/*.txt", recursive=True)})
+    if meddles: os.system("rm -r in/new")
+"""
+    put("home/program.py", program)
+    put("in/a.txt")
+    with contextlib.suppress(lockstep.Failed):
+        assert answer() == ["in/a.txt"]
+
+
 def test_a_changed_variable_does_not_get_the_old_answer_under_the_same_run_id(monkeypatch):
     put("home/program.py", "# lockstep-input:\nimport os\ndef step(r): r.write({'v': [os.environ['depth']]})")
     monkeypatch.setenv("depth", "1")

@@ -37,15 +37,16 @@ func TestExpressionsThatDifferAreNotTakenForOne(t *testing.T) {
 			SELECT sum(m.A) AS a, sum(m.a) AS b, sum(list_sum([e.A FOR e IN [m]])) AS c, sum(list_sum([e.a FOR e IN [m]])) AS d FROM t
 			SELECT count_if(n < ANY(l)) AS a, count_if(n > ANY(l)) AS b, count_if(n < ALL(l)) AS c, count_if(n < ANY(l[:1])) AS d FROM t
 			SELECT max((SELECT 'a' FROM u LIMIT 1)) AS a, max((SELECT 'A' FROM u LIMIT 1)) AS b FROM t`)
+		j.answers(t, "SELECT max((SELECT max(m.A) FROM t)), max((SELECT max(m.a) FROM t)), max((SELECT {A: 1})), max((SELECT {a: 1})) FROM t", "SELECT 21, 100, {'A': 1}, {'a': 1}")
 	})
 }
 
 func TestAnExpressionIsTheSameHoweverItIsSpelled(t *testing.T) {
 	withTables(t, tagged, func(j judge) {
 		j.answers(t, "SELECT st.DP, count(*) FROM t GROUP BY st.dp", "SELECT st.dp, count(*) FROM t GROUP BY ALL") // DuckDB wants one spelling.
-		j.answersEach(t, twoRanks, `SELECT 0 = ANY(l[:1]) AS has, count(*) AS n FROM t GROUP BY 0 = any( L[:1] )
+		j.answersEach(t, twoRanks, `SELECT 0 = ANY(l[:1]) AS has, count(*) AS n FROM t GROUP BY 0 = any( l [ :1 ] )
 			SELECT DISTINCT 7 = ANY(l) AS has FROM t ORDER BY 7 = ANY(l)
-			SELECT (SELECT max(name) FROM u WHERE u.id = t.k) AS g, count(*) AS n FROM t GROUP BY (select max(name) from u /* again */ where u.id=t.k)
+			SELECT (SELECT max(name) FROM u WHERE u.id = t.k) AS g, count(*) AS n FROM t GROUP BY (SELECT max( name ) FROM u /* again */ WHERE u.id=t.k)
 			SELECT 1 AS version, k, lag(count(*), 1) OVER (ORDER BY k) AS before, k::TINYINT + 1 AS next FROM t GROUP BY 1, 2
 			SELECT 'year' AS unit, k, date_trunc('year', max(d)) AS last FROM t GROUP BY unit, ROLLUP (k)
 			SELECT 1 AS v, count(*) AS n FROM t GROUP BY ROLLUP (v)`)
@@ -80,6 +81,7 @@ func TestAnAggregateBelongsToTheQueryWhoseColumnsItReads(t *testing.T) {
 			SELECT (SELECT sum(t.n) FROM unnest([1]) AS u(x)) AS total FROM t
 			SELECT k, (SELECT sum(t.n) + count(*) + max(x) FROM unnest(list(id)) AS u(x)) AS total FROM t GROUP BY k
 			SELECT (SELECT max((SELECT y + x + min(t.k + 1) FROM unnest([1]) AS v(y))) FROM unnest([1, 2]) AS u(x)) AS deep FROM t
+			SELECT id, (SELECT count(*) FILTER (k = ANY(l)) FROM unnest(l)) AS a, (SELECT sum((SELECT max(y + k) FROM unnest(l) v(y))) FROM unnest([1])) AS b FROM t
 			SELECT id, 2 = ANY([count(*)]) AS inner_count, (SELECT sum(t.n) FILTER (x > 1) FROM unnest(l) AS u(x)) AS own FROM t`)
 		j.refuses(t, "SELECT id FROM t WHERE (SELECT sum(t.n) FROM unnest(l)) > 3", "an aggregate can be only in")
 	})
