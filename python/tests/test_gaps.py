@@ -1,7 +1,6 @@
 """Known issues that give a wrong answer. Each test asks for the right one, or an error, and is expected to fail."""
 
 import contextlib
-import datetime
 import os
 import shutil
 import subprocess
@@ -128,14 +127,3 @@ def test_printed_tsv_with_no_null_is_read_back_as_its_values():
     command = ["lockstep", "sql", "--table=t=t.parquet", "--workers=1", "--no-namespaces", "--format=tsv", "FROM t"]
     Path("t.tsv").write_bytes(subprocess.run(command, capture_output=True, check=True).stdout)
     gives("SELECT path FROM t", "t.tsv", ["a\\b"])
-
-
-def test_a_result_s_dataset_has_old_legacy_dates_as_spark_reads_them():
-    meant = datetime.date(1000, 3, 1)
-    stored = pa.table({"d": [meant + datetime.timedelta(6)]})
-    with pq.ParquetWriter("t.parquet", stored.schema, store_schema=False) as writer:
-        writer.write_table(stored)
-        writer.add_key_value_metadata({"org.apache.spark.version": "2.4.8"})
-    result = lockstep.sql("FROM t", tables={"t": "t.parquet"}, out="out", workers=1, no_namespaces=True)
-    with contextlib.suppress(lockstep.Error):
-        assert result.dataset().to_table()["d"].to_pylist() == [meant]

@@ -698,6 +698,23 @@ def test_python_gets_old_legacy_values_as_spark_reads_them(reader, int96):
     assert again.arrow()["d"].to_pylist() == ["1000-03-01"]
 
 
+@pytest.mark.parametrize("kind", ["date", "list", "timestamp", "int96"])
+@pytest.mark.parametrize(("year", "zone"), [(1000, "UTC"), (1800, "UTC"), (1800, "Asia/Tokyo"), (1950, "Asia/Tokyo")])
+def test_a_dataset_raises_only_for_legacy_values_that_it_would_shift(kind, year, zone):
+    at = datetime.datetime(year, 3, 7, tzinfo=datetime.UTC)
+    table = pa.table({"v": [None, {"date": at.date(), "list": [at.date()]}.get(kind, at)]})
+    with pq.ParquetWriter("t.parquet", table.schema, store_schema=False, use_deprecated_int96_timestamps=kind == "int96") as w:
+        w.write_table(table)
+        w.add_key_value_metadata({"org.apache.spark.version": "2.4.8", "org.apache.spark.timeZone": zone})
+    result = lockstep.sql("FROM t", tables={"t": "t.parquet"}, out="out", workers=1, no_namespaces=True)
+    if year == 1000 or ((year, zone) == (1800, "Asia/Tokyo") and kind in ("timestamp", "int96")):
+        with pytest.raises(lockstep.Error, match="'v' has old dates in Spark's LEGACY calendar"):
+            result.dataset()
+        assert lockstep.sql("FROM t", tables={"t": result.out}, workers=1, no_namespaces=True).arrow().num_rows == 2
+    else:
+        assert result.dataset().to_table()["v"].to_pylist() == pq.read_table("t.parquet")["v"].to_pylist()
+
+
 def test_an_enum_of_polars_1_16_has_the_order_of_its_dictionary():
     levels = pa.DictionaryArray.from_arrays(pa.array([0, 2, 1], pa.int32()), ["low", "mid", "high"])
     schema = pa.schema([pa.field("e", levels.type, metadata={"POLARS.CATEGORICAL_TYPE": "ENUM"})])

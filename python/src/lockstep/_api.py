@@ -65,7 +65,7 @@ class Result:
         """Returns a dataset of exactly the committed files. Partition columns come last, with their own types.
 
         INT96 timestamps are read once, to choose a unit that holds them. If two columns need different units, the dataset
-        holds its rows in memory. Raises Error if no unit holds one column.
+        holds its rows in memory. Raises Error if no unit holds one column, or for old dates in Spark's legacy calendar.
         """
         from lockstep._formats import _result_dataset
 

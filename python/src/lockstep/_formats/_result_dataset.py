@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.dataset
 import pyarrow.parquet as pq
 
-from lockstep._formats import _int96
+from lockstep._formats import _int96, _legacy_calendar
 from lockstep._formats._in_memory import Rows
 from lockstep._store import _files
 
@@ -36,7 +36,9 @@ def of(
             partition_base_dir=path,
         )
 
-    return _int96.in_exact_units(with_unit, urls)
+    dataset = _int96.in_exact_units(with_unit, urls)
+    _legacy_calendar.refuse_shifted(dataset, *_files.read_each(urls[:1], "the footer", lambda _, file: file.metadata, "ns"))
+    return dataset
 
 
 def in_memory(root: str, urls: Sequence[str]) -> tuple[pa.Table, list[bytes]]:
