@@ -37,6 +37,8 @@ type eventIndex struct {
 	passed   map[rankIn][]observation
 	sealed   map[work][]Object
 	began    map[work]bool
+	// allBegan is, by round, when its last rank began it.
+	allBegan map[int]time.Time
 	// allFinished is, by save entry and file, when its last checkpoint was made.
 	allFinished map[[2]int]time.Time
 	// disturbed is set if there was any fault or replacement.
@@ -81,7 +83,7 @@ func (j *judge) indexEvents() {
 	s := &j.seen
 	*s = eventIndex{
 		admitted: map[Holder]bool{}, opened: map[Attempt]bool{}, finished: map[work]observation{},
-		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{},
+		accepted: map[acceptance]observation{}, allFinished: map[[2]int]time.Time{}, allBegan: map[int]time.Time{},
 		closed: map[acceptance]bool{}, passed: map[rankIn][]observation{}, sealed: map[work][]Object{}, began: map[work]bool{},
 	}
 	issued := map[uint64]bool{}
@@ -96,6 +98,9 @@ func (j *judge) indexEvents() {
 			s.finished[work{e.Holder, e.Attempt}] = observation{at, e.Checkpoint}
 		case "began":
 			s.began[work{e.Holder, e.Attempt}] = true
+			if e.Time.After(s.allBegan[e.Round]) {
+				s.allBegan[e.Round] = e.Time
+			}
 		case "sealed":
 			w := work{e.Holder, e.Attempt}
 			s.sealed[w] = append(s.sealed[w], e.Checkpoint...)

@@ -40,6 +40,19 @@ func TestAShuffleMustReceiveWhatItSends(t *testing.T) {
 	}
 }
 
+func TestARoundsInputMayBeReadOnlyUntilEveryRankHasLeftIt(t *testing.T) {
+	for _, after := range []time.Duration{-time.Millisecond, time.Millisecond} {
+		s := sound(false)
+		read := *s.find("get", "a.parquet")
+		read.Start = s.event("began").Time.Add(after)
+		read.End = read.Start
+		s.requests = append(s.requests, read)
+		if err := judged(t, s.record()).Err(); (err != nil) != (after > 0) {
+			t.Errorf("for a read %v after the last rank began the next round, the verdict is %v", after, err)
+		}
+	}
+}
+
 func TestClocksOfDifferentFilesNeedNotAgree(t *testing.T) {
 	s := sound(true)
 	r := s.record()

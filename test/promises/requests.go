@@ -232,7 +232,9 @@ func (j *judge) checkReadAhead(l *storeTimeline, requests []Request) {
 		}
 		// Once the job has ended, a later command reads the footers of inputs that have no ETag, to compare them.
 		if hasEnded := round > j.Saved && l.by(successKey, r.Start); !hasEnded && !strings.HasPrefix(r.Key, j.Prefix) {
-			j.require(ReadAhead, named[round][r.Key], "%s is read in round %d, whose plan does not name it", r.Key, round)
+			// A rank serves the others, and may make a late one's rows for them, until it hears that the round is saved.
+			isBehind := named[round-1][r.Key] && r.Start.Before(j.seen.allBegan[round])
+			j.require(ReadAhead, named[round][r.Key] || isBehind, "%s is read in round %d, whose plan does not name it", r.Key, round)
 		}
 	}
 }
