@@ -34,3 +34,18 @@ Tried on 2.0.1 with one thread, over a subquery of 50 sorted rows:
 
 `FROM top_ten JOIN calls` would sort all of its output for an order that DuckDB does not give either, and `FROM range(100) JOIN calls LIMIT 5` could no longer stop early.
 So the order of a list does not pass an inner join. One that came through a `LIMIT`, a `DISTINCT` or a union passes it only for something that picks rows or values, and so does the order of a join's right side.
+
+## Ties, which the first version forgot
+
+An independent test of the fix found that keys which tie are no order. Each consumer decided the ties by itself, and they disagreed.
+
+| Found | Now |
+|---|---|
+| The elements of tied rows were interleaved after an `unnest` | A window numbers the tied rows first. It is computed only if something reads the order, and filters pass it |
+| `row_number() OVER ()` with `LIMIT 3` did not give 1, 2 and 3 | A window that follows its input adds its row number to the order |
+| `last(x)` was `first(x)` among tied rows | It gets the same keys for ties as `first` and `list`, and only then are they reversed |
+| `DISTINCT` and `UNION ALL` lost an order that the output is not sorted for, though a limit above needed it | They keep it, and the output alone skips the sort |
+| `DISTINCT` over 24 sorted parts had 72 calls of 72 keys each, and took many seconds | Parts share keys that are alike, and one call takes all of them as a struct |
+
+That test also measured what the sorts cost on 6 million rows, in CPU time: 1.6 s became 7.4 s for a large table `UNION ALL` a sorted row, 3.1 s became 9.8 s for `top LEFT JOIN big`, and 0.5 s became 1.6 s for `big LEFT JOIN sorted LIMIT 5`. Those costs remain.
+The tests are `TestTheElementsOfTiedRowsStayTogether` and `TestTiedRowsHaveOneOrderForAllThatFollowsIt`.

@@ -8,7 +8,7 @@
 
 **Fix.** An aggregate that reads outer columns and none of its own is resolved again by the query around, and borrowed like a column. What it had borrowed is given back first, or those columns would have to be groups.
 
-**What did not work.** Resolving the whole list of `ANY` outside was rejected. It leaves the second query wrong, and DuckDB keeps the count of `2 = ANY([count(*)])` inside.
+**What did not work.** Resolving the whole list of `ANY` outside was rejected. It leaves the second query wrong, and DuckDB keeps the count of `2 = ANY([count(*)])` inside. The first fix also moved an aggregate for the outer columns of a further subquery in it, which DuckDB does not. A test of the fix found that.
 
 **Cost.** None.
 

@@ -79,6 +79,17 @@ func TestTheElementsOfTiedRowsStayTogether(t *testing.T) {
 	})
 }
 
+// Whichever way the ties of a subquery's order are decided, all that follows it must agree.
+func TestTiedRowsHaveOneOrderForAllThatFollowsIt(t *testing.T) {
+	withTables(t, scored, func(j judge) {
+		j.answersInOrder(t, strings.ReplaceAll(`SELECT DISTINCT first(n) = last(n), last(n) = list(n)[-1], last(id) = list(id)[-1], first(id) = list(id)[1] FROM # GROUP BY gene => SELECT false, true, true, true
+			SELECT DISTINCT first(n) = last(n) FROM # GROUP BY gene => SELECT false
+			SELECT place FROM (SELECT n, row_number() OVER () AS place FROM # LIMIT 3 OFFSET 900) WHERE n >= 0 => FROM range(901, 904)
+			SELECT a, b FROM (SELECT n, row_number() OVER (PARTITION BY gene) AS a, row_number() OVER () AS b FROM # LIMIT 3) WHERE n >= 0 => SELECT range, range FROM range(1, 4)
+			SELECT (SELECT last(x) FROM unnest([gene, 9, 1]) e(x)) FROM u LIMIT 1 => SELECT 1`, "#", "(FROM t ORDER BY gene)"))
+	})
+}
+
 func TestTheTiesOfAnAggregateGoByItsWindowsOrder(t *testing.T) {
 	withTables(t, tagged, func(j judge) {
 		j.answersEach(t, twoRanks, "SELECT id, arg_max(id, k) OVER w AS a, list(id ORDER BY k) OVER w AS b FROM t WINDOW w AS (ORDER BY n DESC ROWS 9 PRECEDING)")

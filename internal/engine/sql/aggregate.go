@@ -25,7 +25,8 @@ func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ Call
 		}
 		written.Order = append(written.Order, expr.SortKey{Value: value, Descending: item.descending, NullsFirst: item.nullsFirst})
 	}
-	if (t.text == "first" || t.text == "last") && len(keys) == 0 && t.kind == aggregateTerm && !t.call.distinct {
+	follows := (t.text == "first" || t.text == "last") && len(keys) == 0 && t.kind == aggregateTerm && !t.call.distinct
+	if follows {
 		written.Order = b.orderOfFirst(t)
 	}
 	if filter != nil {
@@ -43,6 +44,9 @@ func (b *binder) aggregateOf(t *term, g *grouping, order []expr.SortKey) (_ Call
 	a, result, err := meaning.Aggregate(written)
 	check(t.at, err)
 	c := Call{Aggregate: a, Distinct: t.call.distinct}
+	if follows { // It gets its order together with the other calls.
+		a.Order, c.reversed = nil, t.text == "last"
+	}
 	if c.Distinct {
 		checkDistinctOrder(t.at, a)
 		if value := a.Distinguished()[0]; a.Sorts() && value != a.Args[0] {

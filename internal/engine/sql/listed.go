@@ -196,7 +196,7 @@ func (b *binder) listedCall(l listing, c Call) *expr.Expr {
 		a = a.Rewrite(func(e *expr.Expr) *expr.Expr { return InTermsOf(e, values, l.values) })
 	}
 	if a.Sorts() {
-		a.Order = append(a.Order, expr.SortKey{Value: l.position})
+		a.Order = append(a.Order, expr.SortKey{Value: l.position, Descending: c.reversed})
 	}
 	e, err := expr.OfElements(a, l.list, l.element, l.position)
 	if check(l.at, err); a.Counts() {

@@ -36,7 +36,11 @@ func (b *binder) orderOf(node Node, want need) []SortKey {
 	case *Filter:
 		return b.orderOf(n.Input, want)
 	case *Window:
-		return b.orderOf(n.Input, want)
+		keys := b.orderOf(n.Input, want)
+		if keys != nil && n.follows { // It has decided their ties.
+			keys = append(keys, SortKey{Value: b.rowNumberOf(n)})
+		}
+		return keys
 	case *Shared:
 		return b.orderOf(n.Input, want)
 	case *Limit:
@@ -67,6 +71,15 @@ func (b *binder) orderOf(node Node, want need) []SortKey {
 		return b.orderOfJoin(n, want)
 	}
 	return nil
+}
+
+// rowNumberOf returns the column of a window's row_number, and adds one if there is none.
+func (b *binder) rowNumberOf(w *Window) *expr.Expr {
+	i := slices.IndexFunc(w.Calls, func(c *expr.WindowCall) bool { return c.Op == expr.RowNumber })
+	if i < 0 {
+		i, w.Calls, w.Out = len(w.Calls), append(w.Calls, rowNumber()), append(w.Out, b.newColumn(positionType))
+	}
+	return w.Out[i]
 }
 
 // tellApart numbers those rows of an Unnest's input that tie in their order, so that the elements of each stay together.
@@ -253,6 +266,15 @@ func (c Call) withTies(keys []SortKey) Call {
 	return c
 }
 
+// inReverse returns the call with all of its keys reversed.
+func (c Call) inReverse() Call {
+	c.Aggregate = new(*c.Aggregate)
+	c.Order = mapped(c.Order, func(key SortKey) SortKey {
+		return SortKey{Value: key.Value, Descending: !key.Descending, NullsFirst: !key.NullsFirst}
+	})
+	return c
+}
+
 // aligned returns the calls, with further keys for those whose ties should be decided alike. The elements of list(a) and list(b)
 // are then of the same rows, as are arg_max(a, t) and arg_max(b, t). In DuckDB they are, since it takes the rows as they come.
 func aligned(calls []Call) []Call {
@@ -266,6 +288,9 @@ func aligned(calls []Call) []Call {
 			if c.SameRows(sorting[j].Aggregate) && !slices.ContainsFunc(ties, func(k SortKey) bool { return k.Value.Equal(value) }) {
 				ties = append(ties, SortKey{Value: value})
 			}
+		}
+		if c.reversed {
+			return c.withTies(ties).inReverse()
 		}
 		// A value decides its own ties anyway.
 		if n := len(ties); n > 0 && ties[n-1].Value.Equal(c.Args[0]) {

@@ -299,7 +299,7 @@ func (k *block) finish(q *query) relation {
 	} else if distinctOn != nil {
 		node = k.firstOfEach(q.at, all, distinctOn, sortKeys(q.order, keys))
 	}
-	if k.windowing.late != nil || distinctOn != nil {
+	if !k.windowing.isEmpty() || distinctOn != nil {
 		node = k.shared(node, k.origin(k.selection, ofWindows))
 	}
 	return relation{k.trimmed(k.sorted(node, q, keys), len(k.values)), k.list.names}

@@ -123,7 +123,7 @@ func (k *block) decorrelate(s *subquery, t *term) {
 		checkOrdered(item.value.at, key)
 		s.order = append(s.order, expr.SortKey{Value: InTermsOf(key, all.Out, all.Values), Descending: item.descending, NullsFirst: item.nullsFirst})
 	}
-	if g != nil && g.unnesting.Lists != nil || k.windowing.late != nil || k.selection.qualify != nil || k.selection.distinctOn != nil {
+	if g != nil && g.unnesting.Lists != nil || !k.windowing.isEmpty() || k.selection.qualify != nil || k.selection.distinctOn != nil {
 		refuse(s.at, "a subquery that uses the query around it cannot have a window or DISTINCT ON, or unnest its groups: do that in a WITH table, and select from that")
 	}
 	if s.rows = k.unnesting.onto(k.joinWaiting(k.stage, k.input)); g != nil {

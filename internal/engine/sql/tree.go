@@ -91,7 +91,8 @@ type Call struct {
 	// Distinct says that it takes each value of its Args once. The keys of its Order then read only those.
 	Distinct bool
 
-	ties int // the last keys of its Order that the text lacks: see order.go
+	reversed bool // it is a last without keys of its own, and so the first in the reverse of the order that it follows
+	ties     int  // the last keys of its Order that the text lacks: see order.go
 }
 
 // InTermsOf returns e with each of some values replaced by another.
@@ -153,6 +154,8 @@ type Window struct {
 	Out []*expr.Expr
 	// TellsApart says that it only gives a partition's rows different numbers, so it may be given fewer of them.
 	TellsApart bool
+
+	follows bool // its Order is that of its input
 }
 
 // Shared gives the rows of its input, which must be the same in all copies that have one Origin.

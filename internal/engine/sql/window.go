@@ -9,17 +9,22 @@ import (
 
 // A windowing collects the windows of a SELECT. Calls with the same partition and order share one, and so one sort.
 type windowing struct {
-	// early has those that the others read.
-	early, late []*Window
-	known       map[int]*expr.Expr // by the shape of each call
+	// early has those that the others read, and following those that take the order of their input.
+	early, following, late []*Window
+	known                  map[int]*expr.Expr // by the shape of each call
 	// distinct has the calls that take each value once, whose ties are their own affair.
 	distinct map[*expr.WindowCall]bool
 }
 
+func (w *windowing) isEmpty() bool { return w.following == nil && w.late == nil }
+
 // overWindows returns some rows with the results of the calls. The aggregates of a window decide their ties as those of a grouping do.
 func (b *binder) overWindows(w *windowing, rows Node) Node {
 	written := rows
-	for _, window := range slices.Concat(w.early, w.late) {
+	for _, window := range slices.Concat(w.early, w.following, w.late) {
+		if window.follows = slices.Contains(w.following, window); window.follows { // with the ties as those before it have decided them
+			window.Order = b.orderOf(rows, toDecide)
+		}
 		aggregates, _ := partition(window.Calls, func(c *expr.WindowCall) bool { return c.Aggregate != nil && !w.distinct[c] })
 		calls := mapped(aggregates, func(c *expr.WindowCall) Call { return Call{Aggregate: c.Aggregate} })
 		b.follow(calls, written)
@@ -122,7 +127,9 @@ func (w windowed) add(call *expr.WindowCall) *expr.Expr {
 			}
 		}
 		if call.Frame[0].Unit != expr.Peers && call.Frame[1].Unit != expr.Peers && call.Exclude != expr.ExcludeGroup && call.Exclude != expr.ExcludeTies {
-			w.over.Order = w.orderOf(w.t.block.input, toDecide)
+			if w.orderOf(w.t.block.input, toDecide) != nil {
+				return w.addWindowCall(&w.following, w.over, call)
+			}
 		}
 	}
 	return w.addWindowCall(&w.late, w.over, call)
