@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"lockstep"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 )
 
@@ -82,5 +84,17 @@ func TestALookupWhoseFixedCostsFillALifeFailsSoonToo(t *testing.T) {
 		if _, err = h.next(t); rounds == 60 {
 			t.Fatalf("it goes on with rounds of %d rows", h.task().Work[0].Rows)
 		}
+	}
+}
+
+// Each wave would fetch its dictionaries and large pages again, and still not be fetched ahead.
+func TestARowGroupThatIsTooLargeToFetchAheadIsNotCutIntoWavesForThat(t *testing.T) {
+	const ranks = 16
+	p := mainJob(t, ranks, lockstep.Limits{Memory: 8 * plan.GiB})
+	p.choose()
+	probe := p.tables[skew.Probe]
+	probe.Stored, probe.Catalog.Groups, probe.Catalog.Files = 20*probe.Stored, probe.Catalog.Groups[:2*ranks], probe.Catalog.Files[:1]
+	if waves := p.inWaves(p.rest(joining)).waves; waves > 2 {
+		t.Errorf("two row groups have %d waves", waves)
 	}
 }
