@@ -45,10 +45,13 @@ Single runs under the model, of about 500 MB on 4 workers, on four cores of a bu
 | Widening the windows before rows are skipped within a page | DuckDB, 500 columns, 256 MiB | not done after 240 s | 119 s |
 | A row group of small chunks in one request | Small row groups, 500 columns, 256 MiB | 191 s, 64,656 requests | 51 s, 969 |
 
+With ETags, and beside other jobs, 493d090c had not joined pyarrow's 100 columns after 100 s at 8 GiB, nor DuckDB's after 150 s at 256 MiB. They now take 10 s and 40. Decoding a narrow table from memory takes as long as before, within a noise of 10%.
+
 ## What failed
 
 - **Hopping more readily in a wide table,** from pages of 16 KiB. We expected the columns' requests to overlap for free, but there are only 32 connections. It made 9,210 requests for 6,192, to read 1.15 times the table for 1.33.
 - **Letting each column decide by its own pages.** In a table of ten, the two with the largest pages hopped 40 times in a row, and the others waited. The dealer then gave those rows to others, who hopped again. It took 15 s, where hopping in all columns had taken 12 to 15.
+- **Spilling whatever takes two slabs.** An upload's buffers took a lookup of 3,000 columns on workers of 64 MiB from 58 MiB to 62, and some were killed. Rows of under 12 MiB are now read again instead, and it is back at 58.
 - **Our first tables had no ETags,** since they were put straight into the server's directory. Each read then [takes a second one](../internal/data/listing/pin.go), and we looked for the doubled requests in the reader.
 
 ## What misses

@@ -11,5 +11,5 @@ And a share that did not fit the room for downloads was cut into eight waves eve
 
 **Cost.** Up to an eighth of the room for pages is compressed pages on their way, and two thirds of what the pages leave is windows. The job now takes 7.5 s against 5.4.
 
-**Tests.** `TestTheColumnsOfAWideRowGroupWaitTogetherAndOnceForEachPage`, which took 1,200 requests for 80 pages, `TestADictionaryIsFetchedOnlyForRowsThatUseIt`, `TestSmallPagesAreHoppedOverOnlyOnASlowLink` and
+**Tests.** `TestTheColumnsOfAWideRowGroupWaitTogetherAndOnceForEachPage`, which took 1,200 requests for 80 pages, `TestARowGroupThatIsTooLargeToFetchAheadIsNotCutIntoWavesForThat`, `TestADictionaryIsFetchedOnlyForRowsThatUseIt`, `TestSmallPagesAreHoppedOverOnlyOnASlowLink` and
 `TestARowGroupOfManySmallChunksComesInOneRequestThoughItExceedsTheWindow`. `bench/run wide` has the times.

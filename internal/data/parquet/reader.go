@@ -35,6 +35,8 @@ type ReadOptions struct {
 	// Spill, if not nil, begins a place for rows. Past PageBytes, a Reader then fetches each row twice, and not its pages for every few rows.
 	// It is off because only the caller has such a place. Set it in a worker. See journal/wide-row-groups.md.
 	Spill func(context.Context) Spill
+	// LeastSpill is the size of rows that are not worth the memory which a Spill takes.
+	LeastSpill int
 	// Crowded leaves several columns only half of PageBytes. One that is read by itself has as much as ever.
 	// It helps a shuffle of very many columns to fit a small worker; that gain was not measured by itself. It is off because
 	// reading may be slower. The planner turns it on for such a shuffle. See journal/bugs/wide-table-kills-small-workers.md.

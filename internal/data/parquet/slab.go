@@ -49,7 +49,7 @@ func (r *Reader) loadSlab(like *columnar.Batch) error {
 	}
 	end := min(f.to, g.First+g.Rows)
 	to := min(end, r.row+int64(s.size))
-	if s.next = 0; r.row >= s.spilled.end && to < end && r.options.Spill != nil {
+	if s.next = 0; r.row >= s.spilled.end && r.isWorthSpilling(end) {
 		s.rows = columnar.Batch{} // The writer takes its place.
 		if err := r.spill(g, min(end, r.row+spilledSlabs*int64(s.size))); err != nil {
 			return err
@@ -80,6 +80,12 @@ func (r *Reader) loadSlab(like *columnar.Batch) error {
 		return err
 	}
 	return r.readBands(r.bands(g, middle, to), load)
+}
+
+// isWorthSpilling reports whether the rows up to end take several slabs, and more bytes than a spill's own buffers.
+func (r *Reader) isWorthSpilling(end int64) bool {
+	slabs := float64(end-r.row) / float64(r.slab.size)
+	return r.options.Spill != nil && slabs > 1 && slabs*float64(r.slabRoom()/2) > float64(r.options.LeastSpill)
 }
 
 // eachStep decodes all of a band's rows. The levels stay as they are stored, since only all columns together can be settled.

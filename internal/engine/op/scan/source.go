@@ -280,6 +280,9 @@ func (r *reading) segment(ctx context.Context, s *Segment) error {
 	return part.Wait()
 }
 
+// leastSpill is a few slabs of the smallest workers, which have no memory to spare for an upload.
+const leastSpill = 12 * plan.MiB
+
 // segmentsAhead lets one segment be decoded while the others wait for their first byte.
 const segmentsAhead = 3
 
@@ -292,13 +295,13 @@ func (l *Limits) forRows(want op.Want, readers int) Options {
 	// No row group spans segments. One holds several times its input, with the partners and its dictionaries.
 	return Options{SegmentBytes: max(l.segmentBytes(), want.GroupBytes/4), Ahead: segmentsAhead, Release: want.Last, ReadOptions: parquet.ReadOptions{
 		BatchRows: l.BatchRows, BatchBytes: l.BatchBytes, Window: l.Window, PageBytes: l.PageBytes / readers, ColumnBytes: l.ColumnBytes,
-		RowBytes: l.RowBytes, Encoded: true, Crowded: l.Crowded, Exceeding: l.Exceeding, Spill: l.Spill, WaitBytes: l.WaitBytes,
+		RowBytes: l.RowBytes, Encoded: true, Crowded: l.Crowded, Exceeding: l.Exceeding, Spill: l.Spill, LeastSpill: leastSpill, WaitBytes: l.WaitBytes,
 	}}
 }
 
 // forKeys returns how some readers read a few fields. Those of a row group are a small read, and only segments are fetched side by side.
 func (l *Limits) forKeys(readers int) Options {
 	return Options{SegmentBytes: 1 << 20, Ahead: mostFetches, ReadOptions: parquet.ReadOptions{
-		BatchBytes: l.KeyBytes, Window: l.Window / 4, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true, Spill: l.Spill, WaitBytes: l.WaitBytes,
+		BatchBytes: l.KeyBytes, Window: l.Window / 4, PageBytes: l.PageBytes / readers, RowBytes: l.RowBytes, Encoded: true, Spill: l.Spill, LeastSpill: leastSpill, WaitBytes: l.WaitBytes,
 	}}
 }
