@@ -68,6 +68,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [changed-shared-library-gets-the-old-answer](changed-shared-library-gets-the-old-answer.md): After a C library that a Go program links to was rebuilt, the same command reported the old answer, or resumed with rounds of both.
 - [changed-variable-gets-the-old-answer](changed-variable-gets-the-old-answer.md): A Python program that takes a setting from the environment was reported as finished, or resumed into a mixture, when its command was repeated with another value.
 - [changed-variable-still-gets-the-old-answer](changed-variable-still-gets-the-old-answer.md): A Python job was reported as finished after a change of `TZ`, or of a variable that it found in a copy of the environment by a prefix or in lower case.
+- [checker-takes-a-late-read-for-an-early-one](checker-takes-a-late-read-for-an-early-one.md): `writes-arrive-after-the-clean-up` failed on an overloaded machine: "part-00005.parquet is read in round 3, whose plan does not name it".
 - [checkpoint-that-minio-cannot-return](checkpoint-that-minio-cannot-return.md): A checkpoint that was damaged on MinIO's disk failed the job, where other stores cost it a round.
 - [clean-run-replaces-a-healthy-worker](clean-run-replaces-a-healthy-worker.md): A join with no fault replaced healthy workers as "far slower than the other workers".
 - [closed-pipe-ends-the-command](closed-pipe-ends-the-command.md): A command whose reader had gone died of SIGPIPE, with its job and without a report.
@@ -96,6 +97,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [copy-under-its-own-name-doubles-rows](copy-under-its-own-name-doubles-rows.md): A copy of a file was read as a part of the table if it lay in a folder under the same name, or had a prefix or an ending that no space set off.
 - [cores-that-are-no-number](cores-that-are-no-number.md): `--cores inf` hung the command.
 - [corrected-date-in-a-struct-is-rebased](corrected-date-in-a-struct-is-rebased.md): `s.born` gave 0001-01-03 for 0001-01-01, if only a timestamp beside it was in Spark's legacy calendar.
+- [correlated-not-in-of-a-sum-tests-every-pair](correlated-not-in-of-a-sum-tests-every-pair.md): `pos NOT IN (SELECT pos + 1 ... WHERE chrom = c.chrom)` on 400,000 rows was stopped after 25 s, where `NOT EXISTS` takes 0.6.
 - [cost-of-an-outage-is-not-counted](cost-of-an-outage-is-not-counted.md): What workers cost during an outage of the store was neither reported nor held to `--max-cost`.
 - [count-over-all-rows-drops-the-order-of-a-subquery](count-over-all-rows-drops-the-order-of-a-subquery.md): `SELECT *, count(*) OVER () FROM (... ORDER BY n DESC) LIMIT 3` gave any three rows, and so did a join or an `IN (SELECT ...)` in place of the window.
 - [crashes-still-ration-groups-into-failing](crashes-still-ration-groups-into-failing.md): One crash of a worker failed a query whose groups each held 8 MB, though it fitted its workers of 256 MiB.
@@ -170,6 +172,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [duckdb-variants-are-shredded-apart](duckdb-variants-are-shredded-apart.md): A DuckDB relation of over 122,880 rows was refused if its later variants had another shape than the first.
 - [duration-converted-by-hand-is-scaled-again](duration-converted-by-hand-is-scaled-again.md): `ms / 1000 = s` found no rows, because the quotient kept its unit and the other side was multiplied once more.
 - [durations-are-still-converted-twice](durations-are-still-converted-twice.md): `ns / s / 1000 / 1000 / 1000` gave 1e-9 where DuckDB gives 1, and `sum(ms) // count(*) // 1000` was written as milliseconds.
+- [each-subscript-reads-the-whole-list](each-subscript-reads-the-whole-list.md): A column for each of 500 samples, as `genotypes[i].GT`, took 30 to 41 s for 5,000 sites, where DuckDB takes 0.3.
 - [earlier-overwrite-wins-on-two-clocks](earlier-overwrite-wins-on-two-clocks.md): An `--overwrite` that was held up replaced the committed output of a later one from a machine with a slow clock, and both had status 0.
 - [early-launches-race-with-a-takeover](early-launches-race-with-a-takeover.md): The race detector failed a test of the coordinator, because signing a ticket copied the whole `Config` just as `Takeover` was cleared.
 - [early-resignation-shortens-an-outage](early-resignation-shortens-an-outage.md): A job that had lost all of its workers gave up sooner than it used to if no new one could reach a coordinator.
@@ -186,6 +189,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [empty-page-lets-an-overwrite-replace-later-work](empty-page-lets-an-overwrite-replace-later-work.md): If each listing began with an empty page, as S3's API allows, an `--overwrite` that was held up replaced a later command's output.
 - [empty-pages-are-followed-for-ever](empty-pages-are-followed-for-ever.md): A listing never ends if the store sends empty pages with new tokens without end.
 - [empty-part-of-a-sort-has-no-room](empty-part-of-a-sort-has-no-room.md): The empty parts of a divided sort had rounds, and a shortage in one failed the job.
+- [empty-partitioned-night-breaks-pandas](empty-partitioned-night-breaks-pandas.md): pandas and pyarrow raise on an empty output of `--partition-by`, and pandas then on the folder of all nights.
 - [empty-success-refuses-its-job](empty-success-refuses-its-job.md): A `_SUCCESS` that the store had emptied or cut made its own job's command refuse.
 - [empty-table-name-reads-the-root](empty-table-name-reads-the-root.md): A table with no name was taken to be the root of the file system.
 - [empty-table-refuses-ordered-categories](empty-table-refuses-ordered-categories.md): Ordered categories cannot be compared beside those of a table with no rows.
@@ -322,6 +326,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [job-without-rounds-is-passed-over](job-without-rounds-is-passed-over.md): A job that was committed without any round could be passed over, and then remove files under `_SUCCESS`.
 - [join-beside-its-copy-commits-wrong-rows](join-beside-its-copy-commits-wrong-rows.md): A full join that was resumed beside a copy of its location, through one rendezvous, could write right rows that have a partner as having none.
 - [join-function-of-older-build](join-function-of-older-build.md): A function with an older build of the join committed a wrong answer that had been mended.
+- [join-that-lets-null-equal-null-tests-every-pair](join-that-lets-null-equal-null-tests-every-pair.md): `ON a IS NOT DISTINCT FROM b` on 300,000 rows was stopped after 23 s, where the same join on a struct takes 0.4.
 - [json-column-is-escaped-like-a-blob](json-column-is-escaped-like-a-blob.md): Used as text, a JSON column had `\x22` for each quote, so `=` and `LIKE` found no row.
 - [json-in-a-union-with-a-column-of-text-is-text](json-in-a-union-with-a-column-of-text-is-text.md): After such a union, a cast to `BLOB` gives other values than in DuckDB, with status 0.
 - [json-in-a-union-with-a-literal-is-text](json-in-a-union-with-a-literal-is-text.md): A JSON column became `VARCHAR` in a `UNION ALL` with a literal that spells JSON, so later casts differed from DuckDB's.
@@ -366,12 +371,14 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [legacy-date-misses-a-date-cast-from-text](legacy-date-misses-a-date-cast-from-text.md): `d = txt::DATE` lost rows before 1582 if Spark had written `d` in its legacy calendar.
 - [legacy-struct-beside-a-computed-date](legacy-struct-beside-a-computed-date.md): Beside a struct of Spark 2 with an old date and an `INT96`, a computed 0001-01-01 was read back as 0001-01-03, and `SELECT *, recent + 1` was refused.
 - [legacy-timestamp-beside-an-old-date-literal](legacy-timestamp-beside-an-old-date-literal.md): A timestamp in Spark's legacy calendar kept its stored value beside a `DATE` constant from 1582 to 1899.
+- [length-of-a-list-beside-its-unnest-is-quadratic](length-of-a-list-beside-its-unnest-is-quadratic.md): `len(genotypes)` after `unnest(genotypes)` took 0.37 s for 300 samples, and 10.7 s for 3,000.
 - [libraries-own-writers-lose-what-pyarrow-kept](libraries-own-writers-lose-what-pyarrow-kept.md): Letting Polars and DuckDB write a table in memory shifted a joined relation's columns, and brought six more regressions, none of which was released.
 - [library-changes-unseen-in-mid-job](library-changes-unseen-in-mid-job.md): A Python job committed rounds of two versions of a library, if a new copy hid the old one, or if a file with hard links was edited and put back within a round.
 - [library-in-a-latin1-folder-gets-the-old-answer](library-in-a-latin1-folder-gets-the-old-answer.md): An edit of a Python library was not noticed if its path was not UTF-8.
 - [lifeline-stops-a-daemons-job](lifeline-stops-a-daemons-job.md): In a script that had closed its standard streams, every call failed as interrupted.
 - [lifetime-ends-in-a-long-outage](lifetime-ends-in-a-long-outage.md): Workers that reached their lifetime in a long outage of the store failed the job.
 - [like-counts-a-dotted-capital-twice](like-counts-a-dotted-capital-twice.md): Under `UTF8_LCASE`, `'İzmir' LIKE '_zmir'` was false, unlike in Spark.
+- [limit-does-not-stop-an-unnest](limit-does-not-stop-an-unnest.md): `SELECT * FROM v, unnest(genotypes) LIMIT 5` makes every row, which took 15 s where DuckDB takes 0.1.
 - [limit-gives-changed-values-of-a-damaged-gzip](limit-gives-changed-values-of-a-damaged-gzip.md): With one flipped bit, `LIMIT 200` committed values that the table never had.
 - [limit-makes-every-pair-of-a-join](limit-makes-every-pair-of-a-join.md): A query with `LIMIT 10` did not end, because its join still made every pair.
 - [limit-over-a-lookup-fails-its-count](limit-over-a-lookup-fails-its-count.md): A join of two large tables with `LIMIT` and no `ORDER BY` failed on every try, with "the keys that were looked up stand for N rows, but M have come".
@@ -383,6 +390,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [list-in-a-note-gains-an-element](list-in-a-note-gains-an-element.md): A plan's note that pointed into itself was copied wrongly, with or without a fault.
 - [list-of-numbers-takes-the-delimiter](list-of-numbers-takes-the-delimiter.md): A CSV file with no header and rows such as `s1,case,12|7|30|4` was split at the bars.
 - [list-of-ordered-categories-is-called-plain](list-of-ordered-categories-is-called-plain.md): `list(impact)` was refused with "impact is plain, which a list would lose".
+- [list-of-pairs-after-in-is-tested-pair-by-pair](list-of-pairs-after-in-is-tested-pair-by-pair.md): `(chrom, pos) IN (...)` with 200 pairs ran at 447,000 rows a second, where DuckDB takes 0.6 s for 20 million.
 - [list-on-the-submitter-fails-a-program](list-on-the-submitter-fails-a-program.md): A program that read `@FILE` with `r.read` failed if the nodes had the listed files and not the list.
 - [listed-iceberg-files-still-undo-a-migration](listed-iceberg-files-still-undo-a-migration.md): After a column was renamed and its name used again, an overwrite from a fresh list of the live files moved its values into the new column.
 - [listed-iceberg-partition-with-a-space-is-refused](listed-iceberg-partition-with-a-space-is-refused.md): The list of live files that a refusal advises was itself refused, saying falsely that a path contradicts its file.
@@ -415,6 +423,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [lost-flags-are-told-other-keys](lost-flags-are-told-other-keys.md): After one pause or death of a worker, a right join by lookup committed thousands of matched rows a second time, padded with NULLs, with status 0.
 - [lost-launch-of-a-spare](lost-launch-of-a-spare.md): If the launch of a spare was lost or throttled, the job had one spare fewer for good.
 - [lost-order-refuses-a-structs-other-members](lost-order-refuses-a-structs-other-members.md): `WHERE s.n > 5` was refused for a plain integer, because another member of the struct had categories whose order no file can keep.
+- [lost-recut-discards-every-saved-round](lost-recut-discards-every-saved-round.md): If the store loses a recut, which is only a faster copy of an input, the job rolls back to round 1 and writes its output again.
 - [lost-uploads-fail-the-job](lost-uploads-fail-the-job.md): A job failed at once if the store lost most ranks' unfinished uploads, though no work had been tried twice.
 - [manifest-statistics-decide-rows](manifest-statistics-decide-rows.md): A job read deleted rows of an Iceberg table, or missed live ones, if the table's manifests had false statistics.
 - [many-collectives-exhaust-memory](many-collectives-exhaust-memory.md): A round of very many collectives had its workers killed for their memory.
@@ -425,6 +434,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [matrix-uses-up-spare-capacity](matrix-uses-up-spare-capacity.md): A matrix in a note took the capacity of the slices after it.
 - [max-cost-does-not-stop-a-recheck](max-cost-does-not-stop-a-recheck.md): Workers that read the output back after the commit ran on past `--max-cost`, and the job was reported as a success.
 - [max-cost-forgotten-in-a-takeover](max-cost-forgotten-in-a-takeover.md): Each takeover forgot what the job had cost, so `--max-cost` did not stop it.
+- [max-cost-goes-by-less-memory-than-is-billed](max-cost-goes-by-less-memory-than-is-billed.md): With a function of 10 GiB and `--memory 2GiB`, the report gives a fifth of the bill, and a job passes twice its `--max-cost`.
 - [max-rows-counts-discarded-files](max-rows-counts-discarded-files.md): A Go program was stopped for the rows of files that its next plan would have discarded.
 - [max-rows-refuses-a-small-join](max-rows-refuses-a-small-join.md): A join of 30,000 rows was refused under a limit of a million.
 - [max-with-nan](max-with-nan.md): A NaN on one rank made a Python maximum lose other ranks' values.
@@ -440,6 +450,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [module-edited-in-a-run-gets-the-old-answer](module-edited-in-a-run-gets-the-old-answer.md): An edit during round 1, of a module in a folder that the program computes, gave rounds of both versions with status 0, and hid all later edits too.
 - [moment-of-a-full-disk-fails-the-job](moment-of-a-full-disk-fails-the-job.md): A job failed at once if its output directory had no room for two seconds, where the documents give a full store a minute.
 - [moment-of-io-errors-refuses-a-job](moment-of-io-errors-refuses-a-job.md): A write to a directory failed with "file exists" if an I/O error hit both its sync and the removal of its temporary file.
+- [more-workers-fail-a-moving-sum](more-workers-fail-a-moving-sum.md): A moving sum of 1,000 rows is exact on 4 and 16 workers of 128 MiB, and fails for memory on 32.
 - [most-workers-lossy-are-kept](most-workers-lossy-are-kept.md): When most workers lost half of their packets, they were kept until the round timed out.
 - [mount-away-for-a-moment-leaves-a-gap-in-the-log](mount-away-for-a-moment-leaves-a-gap-in-the-log.md): A job wrote log entries below the bare mount point while its file system was unmounted, and could never be resumed afterwards.
 - [moved-names-still-pass-an-overwrite](moved-names-still-pass-an-overwrite.md): An overwrite from an Iceberg table's files moved or blanked a renamed column in a map, in another case, or in imported files.
@@ -467,6 +478,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [node-without-the-inputs-mount-fails-a-join](node-without-the-inputs-mount-fails-a-join.md): If the tables have another mount than the output, one worker on a node without it fails the join, saying that an input was removed.
 - [node-without-the-list-uses-its-stale-copy](node-without-the-list-uses-its-stale-copy.md): If nodes lacked a declared `@FILE`, a step could open their stale copy of a listed file, and the job committed with status 0.
 - [node-without-the-mount-calls-an-input-changed](node-without-the-mount-calls-an-input-changed.md): If the tables lay on the output's mount, one worker on a node without it failed the join, with advice that threw the saved rounds away.
+- [not-exists-over-a-range-tests-every-pair](not-exists-over-a-range-tests-every-pair.md): `NOT EXISTS (SELECT 1 FROM range(300000) r(n) WHERE n = id)` was stopped after 25 s, where a `WITH` table takes 0.4.
 - [notes-change-on-the-way](notes-change-on-the-way.md): A plan's notes had other types after a takeover, and the report rounded large integers.
 - [nothing-judged-the-order-of-syncs](nothing-judged-the-order-of-syncs.md): No test failed if a directory was synced too early, or one of its syncs was left out.
 - [ntz-member-beside-a-legacy-date-fails](ntz-member-beside-a-legacy-date-fails.md): A filter on a struct's old `timestamp_ntz` failed the job if another member was a legacy date.
@@ -480,6 +492,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [old-snapshot-blocks-every-iceberg-overwrite](old-snapshot-blocks-every-iceberg-overwrite.md): An overwrite of an Iceberg table from a path failed if an old snapshot's manifests had been removed.
 - [old-success-stands-over-a-new-output](old-success-stands-over-a-new-output.md): If a gateway answered the removal of `_SUCCESS` without passing it on, `--overwrite` swapped the files under the old one.
 - [old-zoned-partition-of-polars-is-refused](old-zoned-partition-of-polars-is-refused.md): A table partitioned by a timestamp from when its zone's offset had seconds was refused, because the path has that offset in minutes.
+- [older-polars-cannot-read-our-delta-partitions](older-polars-cannot-read-our-delta-partitions.md): One commit by Lockstep makes a whole partitioned Delta table unreadable for Polars before 2.2, until its files are rewritten.
+- [older-pyarrow-cannot-read-a-null-fixed-size-list](older-pyarrow-cannot-read-a-null-fixed-size-list.md): After an outer join leaves a fixed-size list NULL, pyarrow 22 to 25 raise on the output, which pyarrow 27 reads.
 - [older-table-libraries-raise-bare-errors](older-table-libraries-raise-bare-errors.md): With an older deltalake or pyiceberg, a call raised `KeyError` or `ImportError`, or ran its whole job and then failed to commit.
 - [omitzero-loses-an-empty-slice-or-map](omitzero-loses-an-empty-slice-or-map.md): An empty slice or map that was tagged `omitzero` arrived as nil if another field of its struct needed special care.
 - [one-bad-claim-costs-saved-rounds](one-bad-claim-costs-saved-rounds.md): A job whose claim had lost one bit was refused by its own command, and a finished one whose claim was gone was said not to be there.
@@ -714,6 +728,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [second-first-plan-keeps-the-old-constant](second-first-plan-keeps-the-old-constant.md): A Go program on a Lambda function with less memory than the job assumed left 992 of 4,096 items out, with status 0.
 - [second-gen-succeeds-with-anothers-rows](second-gen-succeeds-with-anothers-rows.md): A `gen` that began before another had published a file was let in, and one of them exited with 0 over the other's rows.
 - [second-refusal-hides-a-job-that-went-on](second-refusal-hides-a-job-that-went-on.md): A job that took its location back for the second time could have its files removed under `_SUCCESS`.
+- [seen-without-a-script](seen-without-a-script.md): Independent tests and reviews found these costs, leftovers and misleading messages, which are open and have no test.
 - [semi-join-holds-the-larger-table](semi-join-holds-the-larger-table.md): A semi join of a small table with a large one failed for want of memory.
 - [series-of-a-row-is-not-named-by-its-alias](series-of-a-row-is-not-named-by-its-alias.md): `FROM t, generate_series(1, t.n) AS c` had no column `c`.
 - [server-killed-in-four-completions](server-killed-in-four-completions.md): If versitygw is killed during four completions of one upload, the job needs another location.
@@ -822,6 +837,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [sum-of-durations-overflows](sum-of-durations-overflows.md): `sum(wait) / 1e9` failed for a total above 292 years in nanoseconds.
 - [sums-in-a-maps-order-are-mixed-up](sums-in-a-maps-order-are-mixed-up.md): A Go step that calls `AllReduce` for each entry of a map adds different counters together, since each rank has its own order, and this cannot be told from a right program.
 - [sums-in-another-order-are-mixed-up](sums-in-another-order-are-mixed-up.md): If ranks make two collectives of the same kind, root and op in different orders, their values are mixed and the job succeeds, which cannot be told from a right program.
+- [table-in-memory-with-2-gib-of-nested-text-is-refused](table-in-memory-with-2-gib-of-nested-text-is-refused.md): A pyarrow table with 2 GiB of text in a struct or a list, within 262,144 rows, "cannot be written as Parquet".
 - [table-is-read-again-for-each-slab](table-is-read-again-for-each-slab.md): Workers of 256 MiB read a table of 60 columns 12.5 times over, in 20,710 requests, and on S3 such a job did not end for minutes.
 - [table-of-several-categoricals-is-refused](table-of-several-categoricals-is-refused.md): A pyarrow table was refused if its batches had more categories together than their index of 8 bits can number.
 - [table-on-standard-input-is-another-file](table-on-standard-input-is-another-file.md): `/dev/stdin#format=csv` read the coordinator's own input, and gave no rows.
@@ -832,6 +848,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [tables-from-a-lazy-mapping-are-mixed-up](tables-from-a-lazy-mapping-are-mixed-up.md): With a mapping that loads each table when it is asked, such as a shelve, a query summed an earlier month's rows under a later month's name.
 - [takeover-by-another-version](takeover-by-another-version.md): A coordinator of another version took a job over, and planned for the old version's workers.
 - [takeover-charges-old-time-to-the-round](takeover-charges-old-time-to-the-round.md): A new coordinator could fail a healthy job at once, saying that its round had timed out.
+- [takeover-forgets-a-dead-workers-seconds](takeover-forgets-a-dead-workers-seconds.md): If a worker dies at a takeover, `worker_seconds` and the cost lose most of its time, which was up to 28% of a job's.
 - [takeover-lists-every-exchanged-object-and-loses-its-workers](takeover-lists-every-exchanged-object-and-loses-its-workers.md): After some minutes of a large job through the store, a new coordinator was still listing the output when the workers gave it up, and their round was lost.
 - [takeover-puts-the-timeout-off](takeover-puts-the-timeout-off.md): A new coordinator forgot how long the last had waited, so a stuck job ran on well past its `--round-timeout`.
 - [takeover_before_roster](takeover_before_roster.md): After a takeover, a first roster that could not fill kept its workers waiting for 20 minutes.
@@ -851,6 +868,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [ticking-thread-hangs-the-last-step](ticking-thread-hangs-the-last-step.md): A Python thread that ticked for ever hung the last step of a job that had been exact.
 - [tidying-forgets-a-job-that-went-on](tidying-forgets-a-job-that-went-on.md): A finished job removed the log that kept it from publishing again, and could then lose its files under `_SUCCESS`.
 - [time-of-day-is-written-as-utc](time-of-day-is-written-as-utc.md): With pyarrow 21, a time of day that a Python step wrote was read back as one in UTC.
+- [too-many-partitions-hides-the-way-that-works](too-many-partitions-hides-the-way-that-works.md): A query with 5,000 partitions fails and advises fewer, though it writes them all with an `ORDER BY`.
+- [top-rows-of-each-group-are-taken-for-millions](top-rows-of-each-group-are-taken-for-millions.md): A join of 300 rows with themselves is refused as one of 1,333,333, if they come from `QUALIFY row_number() ... <= 3`.
 - [torn-report-refuses-every-later-run](torn-report-refuses-every-later-run.md): After a full disk had cut a report short, `lockstep run` refused to write over it.
 - [trickles-add-up-in-a-large-job](trickles-add-up-in-a-large-job.md): In a large job, workers that lost half of their packets were kept for minutes.
 - [truncated-duration-passes-for-converted](truncated-duration-passes-for-converted.md): `ms // 1000 * 1000 = s` compared milliseconds with seconds, and was not refused.
@@ -899,6 +918,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [verify-memory-grows-with-the-filter](verify-memory-grows-with-the-filter.md): `verify` needed 8 bytes a row for every comparison in a filter.
 - [verify-misses-some-false-metadata](verify-misses-some-false-metadata.md): `verify` passes an output whose nested part has lost its meaning or whose pages have false statistics, and accepts an input that links into a Delta table.
 - [verify-passes-swapped-units](verify-passes-swapped-units.md): `verify` passed an output in which two durations in a struct had swapped their units.
+- [verify-plans-too-few-rounds-for-small-workers](verify-plans-too-few-rounds-for-small-workers.md): `verify --workers 3 --memory 64MiB` gives up with status 2 on 2 million rows, since a worker "has no room for what it sends".
 - [verify-refuses-a-declared-column-of-nulls](verify-refuses-a-declared-column-of-nulls.md): `verify` refused a list that declares a type for a column of NULLs, which the join had taken.
 - [verify-takes-infinity-for-another-time](verify-takes-infinity-for-another-time.md): `verify` gave the timestamp `infinity` the hash of the least 64-bit integer, so it could fail a right output and pass a wrong one.
 - [very-slow-transfers-are-cut-off](very-slow-transfers-are-cut-off.md): Transfers fail if each gets only about a kilobyte a second.
@@ -911,6 +931,8 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [wide-row-group-is-fetched-in-turn](wide-row-group-is-fetched-in-turn.md): A join of 140 MB in 100 columns on S3, as pyarrow writes it by default, had not ended after 90 s, where the same rows in small row groups took 8.
 - [wide-rows-kill-workers-that-fill-by-pull](wide-rows-kill-workers-that-fill-by-pull.md): Workers of 128 MiB were killed in a second build, since a finished round's handler kept its tables.
 - [wide-table-kills-small-workers](wide-table-kills-small-workers.md): A table of hundreds of columns killed small workers, and the job was not refused.
+- [window-on-repeated-long-texts-kills-workers](window-on-repeated-long-texts-kills-workers.md): `dense_rank() OVER (ORDER BY text)` on 40,000 rows kills workers of 256 MiB until the job fails, if the column has a dictionary.
+- [window-partition-that-overflows-has-no-way-back](window-partition-that-overflows-has-no-way-back.md): A window spills its largest partition a dozen times and fails, if that has far wider rows than the others or the job was resumed with less memory.
 - [window-waits-for-a-replaced-worker](window-waits-for-a-replaced-worker.md): After a lossy worker was replaced, a sender could wait half a minute before it sent anything to anybody.
 - [woken-command-fails-its-standbys-job](woken-command-fails-its-standbys-job.md): After a pause longer than `--round-timeout`, a coordinator failed the job at once, even if a standby had carried it on meanwhile.
 - [woken-worker-is-taken-for-a-crash](woken-worker-is-taken-for-a-crash.md): A worker that was paused, replaced and woken was now and then reported as crashed, and the rest of its job was planned for half of the memory.
