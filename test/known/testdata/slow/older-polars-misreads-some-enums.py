@@ -1,5 +1,5 @@
 """A Polars enum passes through a query. Polars 1.31, which this installs, should sort the output in the enum's order.
-It takes the dictionary for the enum. That has another order if the values take over 1 MiB, and with --plain-encoding there is none, so it raises.
+Through pyarrow it sorts them as they first came, if the values take over 1 MiB or with --plain-encoding. Its own reader raises then.
 """
 from _queries import *
 
@@ -17,7 +17,7 @@ def wrong(out, width, *flags):
     polars(f"{levels}; pl.DataFrame({{'e': [high, low, mid]}}, schema={{'e': pl.Enum([low, mid, high])}}).write_parquet('{TMP}/t.parquet')")
     if (done := ask("FROM t", "--out", TMP / out, "--workers", 1, *flags, t=TMP / "t.parquet")).returncode:
         cannot(done.said)
-    got = polars(f"print(*(e.rstrip('.') for e in pl.read_parquet('{TMP / out}/*.parquet')['e'].sort()))")
+    got = polars(f"print(*(e.rstrip('.') for e in pl.read_parquet('{next((TMP / out).glob('*.parquet'))}', use_pyarrow=True)['e'].sort()))")
     return [f"{out}: {got}"] * (got != "low mid high")
 
 
