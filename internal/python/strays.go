@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -70,11 +71,8 @@ func sawStray(job string, d declaredFiles) bool {
 	return saw
 }
 
-// isTemporary knows the names that SQLite and Python's tempfile give, and hidden ones.
-func isTemporary(name string) bool {
-	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "tmp") ||
-		strings.HasSuffix(name, "-wal") || strings.HasSuffix(name, "-shm") || strings.HasSuffix(name, "-journal")
-}
+// isTemporary knows the names that SQLite, mktemp and Python's tempfile give, and hidden ones. TMPRSS2 is a gene.
+var isTemporary = regexp.MustCompile(`^\.|^tmp([a-z0-9_]{8}|[0-9]*)([._-]|$)|-(wal|shm|journal)$`).MatchString
 
 // directories returns those of the files, and those above them as far as an input is searched.
 func (d declaredFiles) directories() map[string]bool {

@@ -119,6 +119,31 @@ def test_a_retry_is_known_after_the_table_was_rewritten_from_itself(lake, mode):
         write(lake.load())
 
 
+@pytest.mark.parametrize("how", ["update", "overwrite"])
+def test_a_retry_is_known_after_its_rows_have_moved_to_another_partition(lake, how):
+    write(lake.load())
+    if how == "update" and isinstance(lake, Delta):
+        lake.load().update(updates={"night": "upper(night)"})
+    else:
+        write(lake.load(), lake.load(), "SELECT k, upper(night) AS night FROM t", mode="overwrite")
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load())
+    assert held(lake) == [1, 2]
+
+
+def test_the_callers_housekeeping_hides_no_other_writers_commit(lake):
+    table = lake.load()
+    lake.append(OTHER)
+    write(table)
+    if isinstance(lake, Delta):
+        table.alter.set_table_properties({"delta.logRetentionDuration": "interval 9 days"})
+    else:
+        table.delete("k = 1")
+    with pytest.raises(lockstep.Failed, match="as a new object"):
+        write(table, mode="overwrite")
+    assert -1 in held(lake)
+
+
 @pytest.mark.parametrize("first", ["append", "replace-partitions"])
 def test_the_callers_own_commit_hides_no_other_writers(lake, first):
     table = lake.load()

@@ -182,6 +182,11 @@ def test_a_time_with_nanoseconds_lies_with_its_text(year):
             "epoch_ms(86400000 * (20819 + i) + 250)::TIMESTAMP_MS",
             False,
         ),
+        ("(DATE '2027-01-01' + i::INT) || '  01:00:00'", "make_timestamp(i)", True),
+        ("strftime(DATE '2027-01-01' + i::INT, '%y-%m-%d 01:00:00')", "DATE '2027-01-01' + i::INT", True),
+        ("strftime(DATE '2027-01-01' + i::INT, '%Y %m %d')", "DATE '2027-01-01' + i::INT", True),
+        ("(TIME '01:00:00' + to_seconds(i)) || '+09'", "TIME '01:00:00' + to_seconds(i)", True),
+        ("(TIME '01:00:00' + to_seconds(i))::TEXT", "TIME '01:00:00' + to_seconds(i)", False),
         ("if(i % 10 = 5, i || '.4', 'word ' || i)", "i", False),  # A program may shuffle by a word and then by a count.
     ],
 )

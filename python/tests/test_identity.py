@@ -281,7 +281,7 @@ def step(r):
 
 @pytest.mark.parametrize(
     ("url", "good", "stray"),
-    [("in", "a.txt", "b.txt"), ("in/*.txt", "a.txt", "b.txt"), ("in", "a.txt", "n=2/b.txt"), ("in", "one/a.txt", "b.txt")],
+    [("in", "a.txt", "tmprss2.txt"), ("in/*.txt", "a.txt", "b.txt"), ("in", "a.txt", "n=2/b.txt"), ("in", "one/a.txt", "b.txt")],
 )
 def test_a_temporary_file_excuses_no_stray_file_in_its_own_directory(url, good, stray):
     program = f"""

@@ -22,7 +22,7 @@ from lockstep._store._urls import canonical
 
 # Tables leave such folders to their users. One with "=" is a partition's.
 HIDDEN_FOLDER = re.compile(r"/[_.][^/=]*/")
-# The attribute in which the caller's object has its version after our last commit, and the Unseen up to that.
+# The attribute in which the caller's object has its Unseen. It keeps them for life, since a compaction too moves it on.
 UNSEEN = "_lockstep_unseen"
 
 
@@ -43,8 +43,7 @@ class Reading:
     def __init__(self, target: Target) -> None:
         self._target = target
         self._versions: set[object] = set()  # of the inputs that are the table itself
-        shown, unseen = getattr(target.callers, UNSEEN, (None, []))
-        self._unseen: list[Unseen] = unseen if shown == target.loaded else []
+        self._unseen: list[Unseen] = getattr(target.callers, UNSEEN, [])
 
     def note(self, table: object, list_it: Callable[[], str]) -> str:
         """Lists an input, and returns what the command is given for it. Raises Refused if it names the target's files."""
@@ -99,7 +98,7 @@ class Reading:
         else:
             is_alone = shown == target.version() and target.follows(built_on)
             unseen = [Unseen(loaded, built_on, own), Unseen(built_on, built_on if is_alone else shown, own, has_replaced)]
-        setattr(target.callers, UNSEEN, (shown, self._unseen + [span for span in unseen if span.before != span.after]))
+        setattr(target.callers, UNSEEN, self._unseen + [span for span in unseen if span.before != span.after])
 
     @property
     def has_its_rows(self) -> bool:

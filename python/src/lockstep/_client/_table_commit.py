@@ -169,7 +169,10 @@ class Write:
     def _check_no_retry(self, call: Call, files: Sequence[Written]) -> None:
         """Refuses to append rows that the same job has appended, unless those are known to be gone."""
         target = self.target
-        if (earlier := target.last_call(call.job)) is None or not (beside := target.rows_at(target.version(), files)):
+        if (earlier := target.last_call(call.job)) is None:
+            return
+        beside = target.rows_at(target.version(), files) or {}
+        if not beside and not (files and target.may_have_changed_values(call.job) and target.files()):
             return
         prefix = self._prefix_of(earlier)
         said = f"an earlier call with the same arguments and inputs has appended these rows to {target.name}"

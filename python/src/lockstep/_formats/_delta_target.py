@@ -68,6 +68,8 @@ NO_ROLLBACK = "lockstep.no-rollback"
 COMMITS_TO_A_NOTE = 1000
 # Operations that are known to copy no row of the table from one file to another.
 KEEP_ROWS_IN_PLACE = {"RESTORE", "SET TBLPROPERTIES", "STREAMING UPDATE", "TRUNCATE", "VACUUM END", "VACUUM START"}
+# Operations that copy rows as they are.
+KEEP_VALUES = {"DELETE", "OPTIMIZE"}
 
 
 class DeltaTarget:
@@ -176,8 +178,7 @@ class DeltaTarget:
         def count_at(version: int) -> int:
             return sum(url.startswith(prefix) for url in self._files_at(version) or [])
 
-        first = self._table.transaction_version(_call_place(job)) or 0
-        since = list(self._table.history(self.version() - first + 1))
+        first, since = self._since(job)
         for commit in takewhile(lambda commit: commit.get("operation") != "RESTORE", since):
             parameters = commit.get("operationParameters", {})
             if parameters.get("mode") == "Overwrite" and not parameters.get("predicate") and not _may_copy_rows(commit):
@@ -185,6 +186,14 @@ class DeltaTarget:
         if len(since) <= self.version() - first or self._at(first) is None:
             return True
         return any(count_at(one["version"]) < count_at(one["version"] - 1) for one in since if _may_copy_rows(one))
+
+    def may_have_changed_values(self, job: str) -> bool:
+        return any(_may_copy_rows(commit) and commit.get("operation") not in KEEP_VALUES for commit in self._since(job)[1])
+
+    def _since(self, job: str) -> tuple[int, list[dict[str, Any]]]:
+        """Returns the version on which a job's last call built, and what the history has from there on."""
+        first = self._table.transaction_version(_call_place(job)) or 0
+        return first, list(self._table.history(self.version() - first + 1))
 
     def follows(self, before: int) -> bool:
         return self.version() == before + 1

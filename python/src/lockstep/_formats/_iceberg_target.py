@@ -5,6 +5,7 @@ import json
 import re
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import takewhile
 from typing import Any, cast
 
 import pyarrow as pa
@@ -131,6 +132,12 @@ class IcebergTarget:
             elif summary["total-records"] == (summary["added-records"] or "0"):  # It has kept nothing from before.
                 return False
         return True
+
+    def may_have_changed_values(self, job: str) -> bool:
+        """Another writer's update looks like its delete or its compaction."""
+        place = self._calls()[f"{CALL}.{job}"][0]
+        later = takewhile(lambda one: _place(one) != place and _place(one)[0] >= place[0], self._ancestors())
+        return any(one.summary is not None and one.summary[REWRITES] for one in later)
 
     def _removed_by(self, snapshot: Snapshot) -> Iterator[str]:
         for manifest in snapshot.manifests(self._table.io):

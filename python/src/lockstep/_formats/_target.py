@@ -90,6 +90,9 @@ class Target(Protocol):
     def may_have_moved_rows(self, job: str, prefix: str) -> bool:
         """Is false if the history shows that no row of that commit, whose files have the prefix, is now in another file."""
 
+    def may_have_changed_values(self, job: str) -> bool:
+        """Reports whether the history shows a later commit that may have put rows into other partitions."""
+
     def follows(self, before: Any) -> bool:
         """Reports whether just one commit has come since a version."""
 

@@ -30,7 +30,11 @@ TEXT, ZONE, DAY, OFFSET = "text", "zone", "day", "offset"
 NUMBER = r"^[+-]?(?P<whole>\d*)\.?(?P<fraction>\d*)(?:[eE](?P<sign>[+-]?)(?P<exponent>\d+))?$"
 # What DuckDB casts to a number with a fraction, or to a float.
 SPELLS_A_NUMBER = r"^\s*[+-]?(\d(_?\d)*\.?(\d(_?\d)*)?|\.\d(_?\d)*)([eE][+-]?\d+)?\s*$"
-SPELLS_A_DAY = r"^\s*\d{4}[-/]\d\d?[-/]\d\d?([ T].*)?$"
+SPELLS_A_TIME = r"^\s*(\d{2,4}[-/ ]\d\d?[-/ ]\d\d?([\sT].*)?|\d\d?:\d\d.*)$"
+# A shuffle places these spellings by their values. DuckDB casts others too.
+IS_PLACED = r"^\s*(\d{4}[-/]\d\d?[-/]\d\d?([ T]CLOCK(Z|[-+]\d\d(:?\d\d)?)?)?|CLOCK)\s*$".replace(
+    "CLOCK", r"\d\d?:\d\d(:\d\d(\.\d*)?)?"
+)
 # What a cast would change, by a pattern of the texts that it does that to. A timestamp's unit names its rounding.
 HAS_AN_OFFSET = r":\d\d(\.\d*)? ?([-+][\d:]*[1-9]|[A-Za-z]{2})"
 CHANGES_TEXT = {
@@ -73,7 +77,7 @@ def traits_of(table: pa.Table, keys: Sequence[str], group: str) -> tuple[Trait, 
             places = [by_name] + [by_position] * (not is_text or _mostly(a, SPELLS_A_NUMBER))
             for rounding, digits in _of_text(a) if is_text else _against_text(a):
                 traits.update(Trait(place, rounding, is_text, described, digits, is_text) for place in places)
-            if is_text and _mostly(a, SPELLS_A_DAY):
+            if is_text and _mostly(a, SPELLS_A_TIME):
                 traits.update(Trait(by_position, rounding, True, described, is_text=True) for rounding in _of_spelled_times(a))
     return tuple(sorted(traits))
 
@@ -97,6 +101,8 @@ def _of_type(a: pa.Array) -> Iterator[tuple[str, bool]]:
         yield DAY if types.is_date(t) else t.unit, False
         if types.is_timestamp(t) and not t.tz:
             yield OFFSET, False
+    elif types.is_time(t):
+        yield OFFSET, False
 
 
 def _mostly(text: pa.Array, pattern: str) -> bool:
@@ -107,7 +113,10 @@ def _mostly(text: pa.Array, pattern: str) -> bool:
 
 def _of_spelled_times(text: pa.Array) -> Iterator[str]:
     """Yields what a cast to a date or a timestamp would do to some of them."""
-    times = text.filter(pc.match_substring_regex(text, SPELLS_A_DAY))
+    times = text.filter(pc.match_substring_regex(text, SPELLS_A_TIME))
+    if not pc.all(pc.match_substring_regex(times, IS_PLACED)).as_py():
+        yield from (*CHANGES_TEXT, ZONE)
+        return
     yield from (change for change, pattern in CHANGES_TEXT.items() if pc.any(pc.match_substring_regex(times, pattern)).as_py())
     if not pc.all(pc.match_substring_regex(times, STATES_ITS_OFFSET)).as_py():
         yield ZONE
