@@ -176,12 +176,18 @@ func (c *caller) onUnknown(f *wire.Frame) {
 	if unknown.Flags.Has(wire.Retransmit) {
 		c.query(f.From.Rank)
 	}
-	for _, number := range unknown.Listed() {
+	listed := unknown.Listed()
+	mayBeHeld := func(number uint32) bool {
+		_, isListed := slices.BinarySearch(listed, number)
+		return !isListed
+	}
+	for _, number := range listed {
 		switch call := s.open[s.sent[number]]; {
 		case call == nil:
 		case call.reply != nil && unknown.Flags.Has(wire.Fin):
 			c.settle(call, number)
-		case call.reply == nil && call.Call == number: // The answer says nothing of a sending that left after the Query.
+		// The answer says nothing of a sending that left after the Query. One that the server has needs no other.
+		case call.reply == nil && call.Call == number && !slices.ContainsFunc(call.sendings, mayBeHeld):
 			c.lanes.add(&call.parcel)
 		}
 	}

@@ -395,3 +395,32 @@ func TestACallReturnsThoughEveryRequestIsOvertaken(t *testing.T) {
 		t.Errorf("of %d sendings, the first is handled %d times and the others %d, and the caller has %v", len(slow), first, later, caller.Replies)
 	}
 }
+
+func TestARequestIsNotSentAgainWhileTheServerHasAnEarlierSending(t *testing.T) {
+	job := servingJob(2)
+	caller, server := job[0], job[1]
+	call(caller, 1, []byte("a"))
+	var slow []wire.Frame
+	for turn := range 6 {
+		if turn == 2 {
+			server.Receive(slow[0], Sum(slow[0].Payload)) // Its handler does not end.
+		}
+		caller.Lost(1)
+		caller.Flush()
+		for _, f := range caller.Frames {
+			if f.Kind == wire.Request {
+				slow = append(slow, f)
+			} else {
+				server.Receive(f, 0)
+			}
+		}
+		caller.Frames = nil
+		for _, f := range server.Frames {
+			caller.Receive(f, 0)
+		}
+		server.Frames = nil
+	}
+	if len(slow) != 3 {
+		t.Errorf("the request is sent %d times, and the server had it after 3", len(slow))
+	}
+}

@@ -97,7 +97,7 @@ func (f *Found) checkReplacesNothingLater(ctx context.Context, age time.Duration
 		rival, err = f.laterCommand(ctx, period{earliest.Add(-time.Since(f.given)), marked})
 	}
 	switch {
-	case later, f.wasMovedIn(period{marked.Add(-age), marked}, same), rival != nil && rival.Clock == f.Clock:
+	case later, f.wasMovedIn(period{marked.Add(-age), marked}, same), rival != nil && f.sharesClock(rival):
 		return refusal("another job was run or restored in %s after this command began, %s ago: to replace that too, run the command again",
 			f.Store.URL(""), age.Round(time.Second))
 	case rival != nil:
@@ -118,7 +118,7 @@ func (f *Found) laterCommand(ctx context.Context, p period) (*Owner, error) {
 			continue
 		}
 		other, err := readClaim(ctx, f.Store, n)
-		if errors.Is(err, errDamaged) || err == nil && other.Clock == f.Clock && !(period{f.given, time.Now()}).has(time.Unix(0, other.Given)) {
+		if errors.Is(err, errDamaged) || err == nil && f.sharesClock(other) && !(period{f.given, time.Now()}).has(time.Unix(0, other.Given)) {
 			continue
 		}
 		if err != nil {
@@ -132,6 +132,9 @@ func (f *Found) laterCommand(ctx context.Context, p period) (*Owner, error) {
 	}
 	return nil, nil
 }
+
+// sharesClock takes a claim that names no clock, as those before 0.3.0 do, for one of this machine.
+func (f *Found) sharesClock(claim *Owner) bool { return cmp.Or(claim.Clock, f.Clock) == f.Clock }
 
 func hasSaved(ctx context.Context, s store.Store, job wire.Job) (bool, error) {
 	log := &joblog.History{Job: job}

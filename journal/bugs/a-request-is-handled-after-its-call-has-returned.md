@@ -12,6 +12,8 @@ After a pause of 2 s in a corner of the grid, old copies of requests were handle
 
 **A first fix** took only the reply to the last sending, and had the server drop any request that a `Query` had overtaken, since a stable route keeps frames in order. An independent test of it showed a route that is never stable: large frames go through the store, and small ones overtake them by the relay. One call was handled 12 to 16 times, and a large request might never be taken. `TestACallReturnsThoughEveryReplyIsOvertaken` and `TestACallReturnsThoughEveryRequestIsOvertaken` hold that.
 
+**The second** sent the request again whenever its *last* sending was unknown, though the server was handling an earlier one. A second test of the fix had a 16 MiB request through the store and a handler of 30 s: each copy began a handler, and the round timed out. Now it is sent again only if all its sendings are unknown (`TestARequestIsNotSentAgainWhileTheServerHasAnEarlierSending`). That call is still handled twice, and takes 69 s for 44. The cure is a server that knows two sendings for one call.
+
 **Cost.** A call whose request was sent twice takes one more round trip, and waits for a second handler if that is running. Any call takes 20 allocations where it took 15.
 
 **Test.** `TestNoRequestIsHandledAfterItsCallHasReturned` in `internal/exchange` loses, repeats and reorders frames.

@@ -147,7 +147,7 @@ var mutants = []mutant{
 	{4, "close a rank whose worker is not barred", "internal/coordinator/machine/absent.go", "m.ranks[r].absent && m.isBarred(r)", "m.ranks[r].absent", machines},
 	{4, "leave an absent rank's earlier workers unfenced", ranks, "cmp.Or(s.latest, s.floor)", "s.latest", machines},
 	{4, "let a replaced worker back in", ranks, "claim.Incarnation < s.floor ||", "", machines},
-	{4, "honour an earlier coordinator's ticket", ranks, "case !certified:", "case false:", machines},
+	{4, "honour an earlier coordinator's ticket", ranks, "case !caller.Certified:", "case false:", machines},
 	{4, "honour a spare's ticket twice", ranks, "m.tickets.spend(ticket.Incarnation)", "", machines},
 	{4, "believe any revocation", "internal/coordinator/server.go", "!hmac.Equal(r.Signature, s.revocationSignature(r))", "!hmac.Equal(r.Signature, r.Signature)", machines},
 	{4, "give a rank two holders", ranks, "return s.incarnation == 0 && ticket", "return ticket", machines},
