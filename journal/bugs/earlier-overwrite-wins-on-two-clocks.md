@@ -15,3 +15,5 @@ An `--overwrite` that was held up replaced the committed output of a later one f
 **Cost.** One field. A command is refused needlessly if another machine, or another container, has claimed the location and finished within the two seconds before it.
 
 **Test.** `TestAnOverwriteIsRefusedIfOnlyAnotherMachinesClockCallsItTheLater` in `internal/location`. It replaces a script that allowed either order.
+
+**Claims that name no clock,** as those before 0.3.0, are compared by their times as before. At first they counted as another machine's, and an overwrite of a copy that had just been unpacked was refused (`TestAReleasesOutputCanBeOverwritten`).

@@ -15,3 +15,5 @@ Polars before 1.32 silently sorted an enum that had passed through a job by the 
 **Test.** `test_an_enums_dictionary_has_its_order_and_its_bounds_only_what_is_there`.
 
 **Still open,** and expected to fail: `test/known/testdata/slow/older-polars-misreads-some-enums.py`.
+
+**Programs are not mended.** A second test found that `r.read` gives dictionaries in the order of appearance, so a step on Polars 1.26 or 1.30 finds `mid` the greatest of low, mid and high, and so does a reader of its copy. To try: give such a column its enum's values as its dictionary, in `_read.py`.

@@ -17,3 +17,5 @@ So the object now carries the spans of versions that we moved it past, if they h
 **Cost.** If the table has moved, its earlier version is loaded once more. A table with a steady writer can no longer be overwritten without pausing that.
 
 **Tests.** `test_rows_from_memory_replace_no_commit_that_came_after_the_loading`, `test_nor_do_they_undo_a_delete_that_left_the_files` and `test_other_partitions_may_change_while_one_is_replaced`. `test_another_writer_comes_first` now demands that the other writer's row stays.
+
+**A second test of the fix** set a property on the caller's object, or compacted it. That moved its version, which we took for a loading. The object now keeps for life the commits that it has passed unseen. `test_the_callers_housekeeping_hides_no_other_writers_commit`.

@@ -29,3 +29,5 @@ Now only a commit that removed one of those very files counts, empty partitions 
 **Tests.** python/tests/test_defaults.py. `test_without_a_txn_each_call_commits` demanded the doubling, and is gone.
 
 **Still open,** and expected to fail: `test_a_retry_that_writes_its_input_again_doubles_no_rows` and `test_a_retry_doubles_no_rows_that_another_writer_has_written_again`.
+
+**A second test of the fix** corrected the night's name between the append and its retry. The job's own partitions were then empty, which had ended the doubt. Now that holds only if no later commit may have changed values: in Delta any that copies rows but `DELETE` and `OPTIMIZE`, and in Iceberg our own rewrites. Another writer's update of an Iceberg table looks like its compaction, so that is left. `test_a_retry_is_known_after_its_rows_have_moved_to_another_partition`.

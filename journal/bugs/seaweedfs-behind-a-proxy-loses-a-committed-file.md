@@ -17,3 +17,5 @@ Behind a proxy that replaces the `Server` header, a job passed its recheck, and 
 **Cost.** On a server that we do not know, and on versitygw behind such a proxy, a slow part holds up its round, and a lost reply to one costs its worker.
 
 **Tests.** `TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready` and `TestAServerThatIsKnownToReplaceAPartGetsItsHedge` in `store/internal/s3store`.
+
+**What may be left.** A part that got status 500 is taken to be possibly stored only if the server names itself SeaweedFS. Taking it so for every unknown server failed jobs in an outage of 500s. So behind a proxy that replaces `Server`, such a part is sent again. A review found that by reading, and could not make it lose a file, which also takes two overlapping completions.

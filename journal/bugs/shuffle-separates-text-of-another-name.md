@@ -17,3 +17,5 @@ Our first patterns knew only a time of day and a missing zone. An independent te
 **Test.** `test_text_that_spells_values_is_compared_with_a_key_of_another_name`.
 
 **Still open,** and expected to fail: `test_a_few_numbers_among_words_meet_a_key_of_another_name`.
+
+**A second test of the fix** found seven spellings of times that DuckDB casts and a shuffle does not parse, such as two spaces before the time. The check listed what a cast changes. It now passes only the shuffle's own spellings, and takes any other text that looks like a time to be changed.
