@@ -447,3 +447,11 @@ def test_a_job_fails_if_a_replacement_has_other_packages(function):
 
 def test_a_job_fails_if_all_of_its_first_round_runs_on_other_packages(function):
     fails_for_a_deployment_in_round(1, function[0])
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="a known issue")
+def test_a_step_may_make_a_temporary_folder_among_partitions():
+    step = "def step(r): os.system('sleep 0.02; mkdir in/sort$$; rmdir in/sort$$')"
+    put("home/program.py", f"# lockstep-input: in/night=*/*.txt\nimport os\n{step}")
+    put("in/night=1/a.txt")
+    assert run().report["status"] == "succeeded"

@@ -722,6 +722,14 @@ def test_an_enum_of_polars_1_16_has_the_order_of_its_dictionary():
     assert answer("SELECT e::TEXT FROM t WHERE e > 'low' ORDER BY t.e") == ["mid", "high"]
 
 
+@pytest.mark.xfail(strict=True, raises=lockstep.Refused, reason="a known issue")
+def test_an_enum_of_polars_1_16_is_passed_on():
+    levels = pa.DictionaryArray.from_arrays(pa.array([0, 2, 1], pa.int32()), ["low", "mid", "high"])
+    schema = pa.schema([pa.field("e", levels.type, metadata={"POLARS.CATEGORICAL_TYPE": "ENUM"})])
+    pq.write_table(pa.table([levels], schema=schema), "t.parquet")
+    assert lockstep.sql("FROM t", tables={"t": "t.parquet"}, out="out", workers=1).rows == 3
+
+
 def test_an_enums_dictionary_has_its_order_and_its_bounds_only_what_is_there():
     """Polars before 1.32 takes the dictionary for the enum."""
     kind = pl.Enum(["zero", "low", "mid", "high", "all"])

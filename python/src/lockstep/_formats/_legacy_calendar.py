@@ -41,7 +41,7 @@ def refuse_shifted(dataset: pyarrow.dataset.Dataset, footer: pq.FileMetaData) ->
 
 def _first_with_less(dataset: pyarrow.dataset.Dataset, bound_of: Callable[[str, pa.DataType], int | None]) -> str | None:
     """Returns the name of a column with a value below the bound of its type."""
-    columns = {
+    columns: dict[str, pc.Expression] = {
         field.name: pyarrow.dataset.field(field.name)
         for field in dataset.schema
         if any(bound_of(field.name, t) is not None for t in _layouts.leaves(field.type).values())
