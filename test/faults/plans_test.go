@@ -46,6 +46,8 @@ type oneRound struct {
 	round        int
 	flags        []string
 	repeatedKeys bool
+	// flushedEarly says that the gateways may be flushed before all workers have come. That is a fault of those that have not.
+	flushedEarly bool
 }
 
 func (j oneRound) scenarios() map[string]scenario {
@@ -66,6 +68,10 @@ func (j oneRound) scenarios() map[string]scenario {
 			at("began", `"do": "lose", "loss": 0.05, "count": 3, "for": "8s"`),
 			// By then all have come. One that is flushed as it comes is a second late, as in mappings-flushed-as-workers-start.
 			onNth("shuffled", j.round, workers, `"do": "flush"`),
+			at("shuffled", `"do": "cut-off", "self": true, "direction": "out"`),
+		}},
+		"links-are-cut-lossy-and-flushed-early": {script: j.succeedAfterAnEarlyFlush, faults: []string{
+			at("began", `"do": "lose", "loss": 0.05, "count": 3, "for": "8s"`), at("shuffled", `"do": "flush"`),
 			at("shuffled", `"do": "cut-off", "self": true, "direction": "out"`),
 		}},
 		"sealed-ranks-die": {s3: true, script: j.sealedRanksDie, faults: []string{
@@ -92,6 +98,11 @@ func (j oneRound) succeed(s *harness) {
 	j.requireLocalCost(s, s.succeed(s.start()))
 }
 
+func (j oneRound) succeedAfterAnEarlyFlush(s *harness) {
+	j.flushedEarly = true
+	j.succeed(s)
+}
+
 // requireLocalCost is also given the ranks whose uploads the script has stalled in the round. That is a fault too, and may make them late.
 func (j oneRound) requireLocalCost(s *harness, result trial.Result, stalled ...int) {
 	verdict, err := s.Judge()
@@ -113,10 +124,23 @@ func (j oneRound) requireLocalCost(s *harness, result trial.Result, stalled ...i
 		if left.Round == j.round && left.Reason == "late" && slices.Contains(stalled, left.Rank) {
 			continue
 		}
+		if j.flushedEarly && s.wasFlushedAsItCame(left.Rank) {
+			continue
+		}
 		if s.count(func(e promises.Event) bool { return e.Kind == "fault" && e.Rank == left.Rank }) == 0 {
 			s.Errorf("a healthy rank left its work: %+v", left)
 		}
 	}
+}
+
+// wasFlushedAsItCame reports whether the gateways forgot their mappings before a rank's first worker had started.
+// That worker may have been waiting for the coordinator's answer, which is then lost.
+func (s *harness) wasFlushedAsItCame(rank int) bool {
+	events := s.events()
+	flush := slices.IndexFunc(events, func(e promises.Event) bool { return e.Kind == "fault" && e.Reason == "flush" })
+	return flush >= 0 && !slices.ContainsFunc(events, func(e promises.Event) bool {
+		return e.Kind == "started" && e.Rank == rank && e.Time.Before(events[flush].Time)
+	})
 }
 
 // A hit is what one fault did to one process. It is felt from a round, and to that in which the victim was evicted, if it was.
