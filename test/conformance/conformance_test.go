@@ -64,11 +64,14 @@ func TestConformance(t *testing.T) {
 			s3server.Setenv(t, s3server.ForTest(t).Endpoint)
 			return "s3://" + s3server.Bucket
 		},
-		"s3 with faults": func(t *testing.T) string {
+	}
+	// One seed leaves some claims without a fault. They take turns, since the endpoint is in the environment.
+	for _, seed := range []uint64{1, 2, 3} {
+		kinds[fmt.Sprint("s3 with faults of seed ", seed)] = func(t *testing.T) string {
 			_, proxy := proxied(t)
-			proxy.SetRule(s3proxy.RandomByKey(1, 0.25, s3proxy.Unavailable, s3proxy.LostReply))
+			proxy.SetRule(s3proxy.RandomByKey(seed, 0.25, s3proxy.Unavailable, s3proxy.LostReply))
 			return "s3://" + s3server.Bucket
-		},
+		}
 	}
 	if *given != "" {
 		kinds = map[string]func(*testing.T) string{"given": func(*testing.T) string { return *given + "/" + rand.Text() }}
