@@ -79,6 +79,9 @@ func TestGapSuccessOfADeadJobCanStandAloneInAnEmptiedBucket(t *testing.T) {
 		old.steps, old.slow = 1, ""
 		w.run()
 		expectFailure(w, len(w.keys(location.SuccessKey)) == 0, "an emptied location has no _SUCCESS")
+		if keys := w.keys(""); !w.succeeded(old) || len(keys) != 1 {
+			w.violate("the dead job's _SUCCESS does not stand alone: %q", keys)
+		}
 		next := w.submit("next", false, forever)
 		if w.run(); next.err == nil {
 			w.violate("the next job has not been refused")
