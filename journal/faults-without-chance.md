@@ -58,6 +58,10 @@ With 250 ms of sleep before each fault, `deaths-during-recovery`, `full-join-wor
 | The scripts of `byChance` in test/known | One of ten tries must show the bug |
 | test/memory | It is skipped without `-scripts`, where it passed |
 
+**Restored after a review.** `links-are-cut-lossy-and-flushed-early-*` have the faults and assertions of 493d090c: the flush is on the first `shuffled`, and only there is a rank excused that had not started by then.
+The conformance proxy has the seeds 1, 2 and 3, since one left some claims without a fault. They take turns, and the two more cost 46 s. `TestGapSuccessOfADeadJobCanStandAloneInAnEmptiedBucket` again requires that the dead job's `_SUCCESS` is the only key.
+`TestAnOverwriteThatWasGivenEarlierIsRefusedOnOneClock` in test/endtoend has the check of a deleted script. None of these was tried with a mutant. Note also that the pinned scenarios run with `GOMAXPROCS=2`.
+
 ## Not restored
 
 - **A further round after three replacements** (`requireLeftover`). The product's rule is three losses of one piece of work. No event or log entry says who was dealt a piece, so a test cannot count them. The stories with fewer deaths still allow no further round.
