@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path"
 	"slices"
 	"time"
 
@@ -133,8 +134,10 @@ func (f *Found) laterCommand(ctx context.Context, p period) (*Owner, error) {
 	return nil, nil
 }
 
-// sharesClock takes a claim that names no clock, as those before 0.3.0 do, for one of this machine.
-func (f *Found) sharesClock(claim *Owner) bool { return cmp.Or(claim.Clock, f.Clock) == f.Clock }
+// sharesClock takes a claim that names no clock, as those before 0.3.0 do, for this machine's if it is in a directory.
+func (f *Found) sharesClock(claim *Owner) bool {
+	return claim.Clock == f.Clock || claim.Clock == "" && path.IsAbs(f.Store.URL(""))
+}
 
 func hasSaved(ctx context.Context, s store.Store, job wire.Job) (bool, error) {
 	log := &joblog.History{Job: job}

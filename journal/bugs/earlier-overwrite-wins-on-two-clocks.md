@@ -16,4 +16,4 @@ An `--overwrite` that was held up replaced the committed output of a later one f
 
 **Test.** `TestAnOverwriteIsRefusedIfOnlyAnotherMachinesClockCallsItTheLater` in `internal/location`. It replaces a script that allowed either order.
 
-**Claims that name no clock,** as those before 0.3.0, are compared by their times as before. At first they counted as another machine's, and an overwrite of a copy that had just been unpacked was refused (`TestAReleasesOutputCanBeOverwritten`).
+**Claims that name no clock,** as those before 0.3.0, count as another machine's on S3, whose times are coarse. In a directory they are compared by their times as before, which can err only within one tick of the file system's clock. At first they counted as another machine's there too, and an overwrite of a copy that had just been unpacked was refused (`TestAReleasesOutputCanBeOverwritten`).

@@ -160,6 +160,7 @@ func TestGapAFailedSparkAppendThatLeftNoTraceIsRead(t *testing.T) {
 	if result.Status != 0 || value[int64](t, "SELECT count(*) - count(DISTINCT k) FROM "+duck.Quote(out+"/*.parquet")) == 0 {
 		t.Fatalf("this gap has closed, so take it off the known issues: %s", result)
 	}
+	c.joins(c.at(""), "FROM range(50) t(k) UNION ALL FROM range(1, 51)")
 	t.Log("expected failure: the failed append's rows are in the output")
 }
 

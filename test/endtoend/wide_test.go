@@ -24,7 +24,7 @@ func TestARowGroupWhosePagesDoNotFitTogetherIsNotReadAgainAndAgain(t *testing.T)
 			must(t, err)
 			r := j.run(t, 1, "--plan", plan, "--memory", "128MiB", "--recheck", "never")
 			// Each round fetches the pages from their start, and the spills are fetched once.
-			if times := float64(r.StoreBytesRead) / float64(file.Size()); times > float64(r.RoundsSaved)+1.5 && r.Replacements == 0 {
+			if times := float64(r.StoreBytesRead) / float64(file.Size()); times > min(float64(r.RoundsSaved)+1.5, 8) && r.Replacements == 0 {
 				t.Errorf("the table was read %.1f times", times)
 			}
 		})
