@@ -624,6 +624,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [ratio-of-durations-passes-into-a-table](ratio-of-durations-passes-into-a-table.md): `ms / s` was refused for a directory, and committed to a Delta or Iceberg table as 1,000 times the true ratio.
 - [read-misses-a-partition-that-was-away](read-misses-a-partition-that-was-away.md): If a partition was moved out of a table just after a Python job had listed it, and back during round 1, the job succeeded without its rows.
 - [read-wraps-far-int96-dates](read-wraps-far-int96-dates.md): `r.read` wrapped every INT96 timestamp outside the years 1677 to 2262, and the job ended with status 0.
+- [reading-of-a-freed-morsel-panics](reading-of-a-freed-morsel-panics.md): A worker that was short of CPU crashed on a nil pointer in its scan, and was replaced. The output was right.
 - [record-that-minio-cannot-return](record-that-minio-cannot-return.md): A `_SUCCESS`, claim or log entry that MinIO finds damaged is taken for an outage.
 - [recursive-unnest-beside-another-pairs-other-rows](recursive-unnest-beside-another-pairs-other-rows.md): `unnest(lists, recursive := true), unnest(labels)` gave each element the wrong label, and another number of rows.
 - [redeploy-in-mid-job](redeploy-in-mid-job.md): After a deployment in mid-job, a replacement ran the new code beside the old workers.

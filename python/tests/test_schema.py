@@ -78,13 +78,14 @@ def test_an_unsigned_value_never_becomes_negative(keys, bits):
         lockstep.join(listed([K, {"name": "n", "type": f"int{bits}"}], file), keys, on="k", left_where="n > 7", out="out")
 
 
-def test_int96_of_any_year_keeps_its_calendar(joins_as):
+def test_int96_of_any_year_keeps_its_calendar(keys):
     times = [datetime.datetime(1, 1, 1), datetime.datetime(1969, 12, 31, 23, 59, 59, 5), datetime.datetime(9999, 12, 31)]
     legacy = {"org.apache.spark.version": "3.5.0", "org.apache.spark.legacyINT96": "", "org.apache.spark.timeZone": "UTC"}
     rows = pa.table({"k": range(3), "t": pa.array(times, INSTANT)}, metadata=legacy)
-    joins_as(
-        listed([K, {"name": "t", "type": "timestamp"}], write("a.parquet", rows, use_deprecated_int96_timestamps=True)), rows
-    )
+    table = listed([K, {"name": "t", "type": "timestamp"}], write("a.parquet", rows, use_deprecated_int96_timestamps=True))
+    result = lockstep.join(table, keys, on="k", out="out", workers=2, no_namespaces=True)
+    lockstep.verify(table, keys, on="k", out="out")
+    assert pq.read_table(result.files()).sort_by("k").equals(rows)  # They are stored as they were, so dataset() would raise.
     assert b"org.apache.spark.legacyDateTime" in pq.read_metadata(next(pathlib.Path("out").glob("*.parquet"))).metadata
 
 

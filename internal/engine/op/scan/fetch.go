@@ -93,11 +93,14 @@ func (in *Input) open(ctx context.Context) (*parquet.View, error) {
 	}
 }
 
+// errReleased is for a reading that begins just as its morsel's context ends.
+var errReleased = fmt.Errorf("what was fetched of the rows has been freed: %w", context.Canceled)
+
 // Release frees the memory of inputs that have been scanned.
 func Release(inputs ...*Input) {
 	for _, in := range inputs {
 		if in.view != nil || in.held != nil {
-			in.view, in.held = nil, nil
+			in.view, in.held, in.err = nil, nil, errReleased
 			in.fetched.Store(nil)
 			in.room.Release()
 		}

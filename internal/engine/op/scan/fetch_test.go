@@ -151,6 +151,16 @@ func TestAFileIsOneRequestWithItsFooterHoweverOftenItIsScanned(t *testing.T) {
 	}
 }
 
+func TestAScanOfAFreedInputIsCancelled(t *testing.T) {
+	b := newBucket(t, 1)
+	b.open()
+	b.fetch(Fetcher{Room: b.size})
+	b.mustScan(true, b.inputs...)
+	if err := b.scan(true, b.inputs...); !errors.Is(err, context.Canceled) {
+		t.Errorf("it ends with %v", err)
+	}
+}
+
 func TestWhatAPieceLacksIsReadFromTheStore(t *testing.T) {
 	b := newBucket(t, 2)
 	b.open()
