@@ -10,8 +10,19 @@ The default printed format, given as a table, had the text `\N` for NULL, text f
 
 **A test of the fix** found that pandas and DuckDB can write `\N` with quotes and no escapes, and that their late cells were then changed. A guessed dump now fails at a quoted cell, at a backslash that begins no escape, and at any escape if the sample had none.
 
-**Cost.** A file with no NULL shows nothing: `C:\temp` is valid both ways. It is read as DuckDB reads it, unless `quote=none&escape=backslash` is given.
+**A file with no NULL** was at first read as DuckDB reads it, since `a\\b` is valid both ways. That also hid a likelier case: a long answer whose first NULL comes after the sample, in a column of text, had the string `\N`.
+Valid both ways is just when the reader asks. So where nothing in the sample speaks against a dump, a value that a dump would have for another fails the job, and the message names both options.
 
-**Test.** `TestWhatIsPrintedIsReadBackAsItsRows`, `TestQuotesAndEscapesAreUndone`, `TestALateCellThatContradictsGuessedQuotesFails`.
+| Option | Outcome |
+|---|---|
+| Undo the escapes whenever all backslashes are such | `\nu` and `\times` silently lose a letter |
+| Refuse the table if its sample has such a value | It misses late values, and stops jobs that never read the column |
+| Print a mark, or quotes as in CSV | It breaks every reader of the documented format |
+| Fail at the value, in a column that the job reads | Chosen |
 
-**Still open,** and expected to fail: `test_printed_tsv_with_no_null_is_read_back_as_its_values`.
+**Cost.** One search for a backslash in each batch of strings. A raw TSV file whose only backslashes look like escapes needs `escape=none`. Windows paths, and files with a quoted cell or any other backslash in the sample, are read as before.
+
+**Test.** `TestWhatIsPrintedIsReadBackAsItsRows`, `TestQuotesAndEscapesAreUndone`, `TestALateCellThatContradictsGuessedQuotesFails`, `TestTextThatMayBeADumpWithNoNullInItsSampleAsks`, `test_printed_tsv_with_no_null_asks_before_it_is_read_back`.
+
+**Still open,** and expected to fail: `test_printed_tsv_with_no_null_is_read_back_with_the_quotes_of_its_values`. The value `"a"` is printed with the bytes that R's `write.table` gives the value `a`, so to ask would stop every file of R's.
+Such a cell also says that the file is no dump, so its backslashes stay.

@@ -122,8 +122,7 @@ def test_a_csv_file_that_is_cut_gives_no_other_sum(lost):
     gives("SELECT sum(depth)::INT FROM t", "t.csv", [6678])
 
 
-def test_printed_tsv_with_no_null_is_read_back_as_its_values():
-    pq.write_table(pa.table({"path": ["a\\b"], "k": [1]}), "t.parquet")
-    command = ["lockstep", "sql", "--table=t=t.parquet", "--workers=1", "--no-namespaces", "--format=tsv", "FROM t"]
+def test_printed_tsv_with_no_null_is_read_back_with_the_quotes_of_its_values():
+    command = ["lockstep", "sql", "--workers=1", "--no-namespaces", "--format=tsv", """SELECT '"a"' AS said, 1 AS k"""]
     Path("t.tsv").write_bytes(subprocess.run(command, capture_output=True, check=True).stdout)
-    gives("SELECT path FROM t", "t.tsv", ["a\\b"])
+    gives("SELECT said FROM t", "t.tsv", ['"a"'])

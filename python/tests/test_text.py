@@ -4,6 +4,7 @@ import gzip
 import json
 import pathlib
 import random
+import subprocess
 from typing import Any
 
 import pyarrow as pa
@@ -126,3 +127,15 @@ def test_drawn_vcfs_give_the_rows_of_htslib_while_workers_die() -> None:
     got = [as_htslib_spells(row) for row in result.dataset().to_table().to_pylist()]
     assert sorted(got) == sorted(by_htslib("calls/a.vcf") + by_htslib("calls/b.vcf.gz"))
     assert result.report["replacements"] > 0
+
+
+def test_printed_tsv_with_no_null_asks_before_it_is_read_back() -> None:
+    command = ["lockstep", "sql", "--workers=1", "--no-namespaces", "--format=tsv", r"SELECT 'a\b' AS path, 1 AS k"]
+    save("t.tsv", subprocess.run(command, capture_output=True, check=True, text=True).stdout)
+
+    def paths(table: str) -> Any:
+        return lockstep.sql("SELECT path FROM t", tables={"t": table}, workers=1, no_namespaces=True).arrow()[0].to_pylist()
+
+    with pytest.raises(lockstep.Error, match="#quote=none&escape=backslash"):
+        paths("t.tsv")
+    assert paths("t.tsv#quote=none&escape=backslash") == ["a\\b"]

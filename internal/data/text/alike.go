@@ -50,6 +50,7 @@ func sharedHabits(files []*Summary) (all habits) {
 	for _, f := range files {
 		h := f.habits
 		all.singleQuotes, all.escapedQuotes = all.singleQuotes || h.singleQuotes, all.escapedQuotes || h.escapedQuotes
+		all.quotesCells = all.quotesCells || h.quotesCells
 		all.dumpNulls, all.dumpEscapes, all.bareBackslashes = all.dumpNulls || h.dumpNulls, all.dumpEscapes || h.dumpEscapes, all.bareBackslashes || h.bareBackslashes
 	}
 	return all
@@ -77,6 +78,27 @@ func (o *Options) like(table habits, f *Summary) *Options {
 		return nil
 	}
 	return &own
+}
+
+// mayBeDump reports whether a file that is not read as a dump could be one whose sample has no NULL.
+func (o *Options) mayBeDump(table habits, f *Summary) bool {
+	isSaid := o.quote != nil || o.backslash != nil || slices.Contains(o.said, "null")
+	return f.Format.isDelimited() && f.Delimiter == '\t' && !f.isDump() && !isSaid && !table.bareBackslashes && !table.quotesCells
+}
+
+// checkNoDump fails at the first of a column's cells that a dump would have for another value. It takes the first of each row's cells.
+func (s *Syntax) checkNoDump(text []byte, cells []extent) error {
+	for i := 0; i < len(cells); i += s.Width {
+		cell := cells[i]
+		var h habits
+		h.see(s, text, cells[i:i+1])
+		isQuoted := s.Quote != 0 && cell.from > 0 && text[cell.from-1] == s.Quote
+		if (h.dumpNulls || h.dumpEscapes) && !h.bareBackslashes && !isQuoted {
+			return flawAt(cell.from, "a backslash in the value %#q may be an escape, as in a database's dump or in what Lockstep prints. If it is, %s, and otherwise #escape=none",
+				brief(cell.of(text)), advise("quote=none&escape=backslash"))
+		}
+	}
+	return nil
 }
 
 // With guessedNulls, nothing but its NULLs speaks for a dump, and writers of CSV can spell them so too.

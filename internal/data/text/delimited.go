@@ -47,7 +47,10 @@ func (d *delimited) parse(text []byte, rows []extent) (err error) {
 		case c.form != columnar.Value || d.format == GFF3 && cell < attributesCell && c.scalar == nil:
 			err = d.addEach(c, text, d.cells[cell:], len(rows))
 		case c.scalar == nil:
-			d.addStrings(c.out, text, d.cells[cell:], rows)
+			before := len(c.out.Data)
+			if d.addStrings(c.out, text, d.cells[cell:], rows); d.MayBeDump && bytes.IndexByte(c.out.Data[before:], '\\') >= 0 {
+				err = d.checkNoDump(text, d.cells[cell:])
+			}
 		default:
 			err = d.addScalars(c, text, d.cells[cell:], len(rows))
 		}

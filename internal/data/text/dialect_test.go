@@ -117,6 +117,34 @@ func TestALateCellThatContradictsGuessedQuotesFails(t *testing.T) {
 	}
 }
 
+func TestTextThatMayBeADumpWithNoNullInItsSampleAsks(t *testing.T) {
+	const asks = "may be an escape, as in a database's dump or in what Lockstep prints. If it is, add #quote=none&escape=backslash to the table's name, and otherwise #escape=none"
+	late := func(value string) string {
+		return "a\tb\n" + strings.Repeat("1\tx\n", 30_000) + "2\t" + value + "\n" + strings.Repeat("1\tx\n", 90_000)
+	}
+	const ab, escaped = "a:int64 b:string / ", "a\tb\n1\tx\\\\y\\tz\n"
+	check(t, []example{
+		{"t.tsv", escaped, "error: " + asks},
+		{"t.tsv", late(`x\ny`), "error: line 30002: a backslash in the value `x\\ny` " + asks},
+		{"t.tsv", late(`\N`), "error: " + asks},
+		{"t.tsv#quote=none&escape=backslash", escaped, ab + "1|x\\y\tz"},
+		{"t.tsv#escape=none", escaped, ab + `1|x\\y\tz`},
+		{"t.tsv#null=NA", escaped, ab + `1|x\\y\tz`},
+		{"t.tsv", escaped + "2\tC=C\\Cl\n", ab + `1|x\\y\tz / 2|C=C\Cl`},
+		{"t.tsv", escaped + "\fa\tb\n2\t\"q\"\n", ab + `1|x\\y\tz / 2|q`},
+		{"t.csv", "a,b\n1,x\\ny\n", ab + `1|x\ny`},
+	})
+	for cell, value := range map[string]string{`C:\temp`: `C:\temp`, `\\host\share`: `\\host\share`, `"x\ny"`: `x\ny`} {
+		if got := describe("t.tsv", late(cell)); !strings.Contains(got, "/ 2|"+value+" /") {
+			t.Errorf("%s gives %.200s", cell, got)
+		}
+	}
+	table := must(inspect("t.tsv", []byte(escaped)))
+	if rows, err := table.scan(must(table.open(0)), 0, 1, 0); err != nil || len(rows) != 1 {
+		t.Errorf("the other column gives %v, %v", rows, err)
+	}
+}
+
 func TestTheFilesOfATableAreReadAlike(t *testing.T) {
 	check(t, []example{
 		{"t.csv", "a,b\n1,'x,y'\n\fa,b\n2,'z'\n3,\n4,\n", "a:int64 b:string / 1|x,y / 2|z / 3|~ / 4|~"},

@@ -95,10 +95,16 @@ func Inspect(ctx context.Context, files []Stored, formats []Format, o *Options) 
 	if err == nil {
 		err = t.declare(o)
 	}
+	if err == nil {
+		err = t.weigh(ctx, files)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return t, t.weigh(ctx, files)
+	for _, f := range t.Files {
+		f.MayBeDump = o.mayBeDump(shared, f)
+	}
+	return t, nil
 }
 
 // forEachFile calls a function for some at once, and tells it which to read far. It returns the error of the first file that has one.

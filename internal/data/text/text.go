@@ -99,6 +99,8 @@ type Syntax struct {
 	Delimiter, Quote, Escape byte `json:",omitempty"`
 	// Guess, unless it is empty, says that only a sample speaks for an unusual Quote or Escape. A cell that speaks against that fails the job.
 	Guess string `json:",omitempty"`
+	// MayBeDump says that nothing shows whether backslashes are text. A value that a dump could have written with one fails the job.
+	MayBeDump bool `json:",omitempty"`
 	// Empty is "keep" or "skip" for rows that have only delimiters. Otherwise one fails the job.
 	Empty string `json:",omitempty"`
 	// Runs says that several delimiters together are one.
