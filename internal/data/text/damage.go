@@ -35,6 +35,36 @@ func (c *cutter) checkLastLine(from int) error {
 	return flawAt(from, "the last line has no end, so the file seems cut short: copy it again, or if it is whole, %s", advise("lastline=whole"))
 }
 
+// diskBlock divides the size of a file whose writer was killed with a full buffer, or found the disk full.
+const diskBlock = 4096
+
+// suspectCuts has plain CSV and TSV files that end with a block need the end of their last line.
+// Many writers leave that out, so none does if some other file of the table lacks it.
+func (t *Table) suspectCuts(ctx context.Context, files []Stored) error {
+	var suspects []*Summary
+	var others []Stored
+	for i, f := range t.Files {
+		switch {
+		case !f.Format.isDelimited() || f.Packing != Plain || f.isEmpty():
+		case files[i].Object.Size%diskBlock == 0:
+			suspects = append(suspects, f)
+		case len(others) < deepFiles:
+			others = append(others, files[i])
+		}
+	}
+	if len(suspects) == 0 {
+		return nil
+	}
+	lasts := make([]byte, len(others))
+	err := forEachFile(ctx, len(others), func(i int, _ bool) error {
+		return others[i].Store.ReadAt(ctx, others[i].Object, lasts[i:i+1], others[i].Object.Size-1)
+	})
+	for _, f := range suspects {
+		f.NeedsLastEnd = len(bytes.Trim(lasts, "\r\n")) == 0
+	}
+	return err
+}
+
 // findDamage returns the Error of a gzip file whose checksum shows why its text is not valid. It returns nil if there is none, or if that would take long.
 func (f *File) findDamage(ctx context.Context) error {
 	if f.Packing != Gzip || f.Object.Size > mostStoredForMessage {

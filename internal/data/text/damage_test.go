@@ -21,6 +21,27 @@ func TestALastLineWithNoEndFailsWhereWritersEndIt(t *testing.T) {
 	})
 }
 
+func TestCSVThatStopsInALineAtTheEndOfABlockIsCut(t *testing.T) {
+	const cut = "the last line has no end, so the file seems cut short"
+	whole := "k,depth\n" + strings.Repeat("1,\"x\"\n", 3) + strings.Repeat("2,5678\n", 60_000)
+	for _, size := range []int{3 * diskBlock, 101 * diskBlock} {
+		for name, want := range map[string]bool{"t.csv": true, "t.csv#lastline=whole": false} {
+			if got := describe(name, whole[:size]); strings.Contains(got, cut) != want {
+				t.Errorf("%s of %d bytes gives %.200s", name, size, got)
+			}
+		}
+	}
+	block := whole[:3*diskBlock]
+	if got := describe("t.csv", "k,depth\n1,2\n", block); !strings.Contains(got, cut) {
+		t.Errorf("beside a file that ends its line: %.200s", got)
+	}
+	for i, sound := range [][]string{{block + "8"}, {block[:len(block)-1] + "\n"}, {"k,depth\n1,2", block}} {
+		if got := describe("t.csv", sound...); !strings.HasPrefix(got, "k:int64 depth:string / ") {
+			t.Errorf("table %d gives %.200s", i, got)
+		}
+	}
+}
+
 func TestAHoleOfZerosFails(t *testing.T) {
 	const damaged = "it has zero bytes in place of text"
 	rows, hole := strings.Repeat("1,x\n", 30_000), strings.Repeat("\x00", 512)

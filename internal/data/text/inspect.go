@@ -98,6 +98,9 @@ func Inspect(ctx context.Context, files []Stored, formats []Format, o *Options) 
 	if err == nil {
 		err = t.weigh(ctx, files)
 	}
+	if err == nil && !o.isLastLineWhole {
+		err = t.suspectCuts(ctx, files)
+	}
 	if err != nil {
 		return nil, err
 	}

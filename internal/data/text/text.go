@@ -47,7 +47,7 @@ type grammar struct {
 	options string
 }
 
-const ofDelimited = "comment dates delim empty escape header names null quote skip"
+const ofDelimited = "comment dates delim empty escape header lastline names null quote skip"
 
 var grammars = map[Format]grammar{
 	CSV:       {begin: beginDelimited, parser: newDelimited, passesOver: isPadding, options: ofDelimited},

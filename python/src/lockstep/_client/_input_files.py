@@ -13,7 +13,7 @@ from lockstep._store._urls import canonical
 WILDCARD = re.compile(r"[*?[{]")
 # An escaped character, a class, a ** that is a whole step, or any other character.
 GLOB_PART = re.compile(r"\\.|\[(?:\\.|[^]\\])+]|(?<![^/{,])\*\*(?:/|$)|.", re.DOTALL)
-TEXT_OPTIONS = re.compile(r"#(format|types|names|dates|null|delim|quote|header|skip|empty|comment)=[^/]*$")
+TEXT_OPTIONS = re.compile(r"#(format|types|names|dates|null|delim|quote|header|skip|empty|comment|escape|lastline)=[^/]*$")
 MEANINGS = {"**/": "(?:.*/)?", "**": ".*", "*": "[^/]*", "?": "[^/]", "{": "(?:"}
 MEANINGS_IN_BRACES = MEANINGS | {",": "|", "}": ")"}
 
