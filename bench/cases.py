@@ -9,10 +9,10 @@ import wide
 from bench import NONE, STORE, Data
 from files import DAYS, FLAT, many_files
 from lives import short_lives
-from model import Model, modelled
+from model import Model, congested, modelled
 from sides import (balance, bill, collectives, estimated, frames, from_python, join, late_deaths, layout, link_budget,
                    mpi, phases, redone, relatives, rival, routes, spilled, stages, tenth_of_cpu)
-from yardsticks import BURST, COLD, GIGABYTE, LONG, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, fewer_sides, short_lived, with_memory
+from yardsticks import BURST, COLD, GIGABYTE, LONG, MOMENTS, REUSED, SHUFFLED, SLICE, STEPS, clean, fault_sides, fault_table, fewer_sides, short_lived, with_memory
 
 # The summary compares the other sides with one named "clean", or "faults" with "flat". A table takes the summary's place.
 # If a case is light, --labs of its sides may run at once, after the first. Its extra sides run only if they are named.
@@ -75,7 +75,8 @@ ALL = {
     "model": Case("the main job on 64 smaller workers in dilated time; by name also on 250, 500 and 1000 (up to 95 GB), and on 8", {
         "flat": modelled(Model()),
         "burst": modelled(Model(burst=300 << 20, cores=48)),
-        "faults": modelled(Model(faults=True)),
+        "faults": modelled(Model(faults=MOMENTS["half"])),
+        "early-faults": modelled(Model(faults=MOMENTS["early"])),
         "2GiB": modelled(Model(gib=2)),
         "fast": modelled(Model(mbit=3000, cores=48)),
         # So small a worker spends most of its CPU on what does not shrink, so it is held to no limit.
@@ -86,6 +87,12 @@ ALL = {
         "1000-symmetric": modelled(Model(workers=1000, shrink=32, cores=160, flags=("--cores", 1000, "--nat", "symmetric"))),
         "8": modelled(Model(workers=8, cores=4)),
     }, extra=("250", "500", "1000", "symmetric", "1000-symmetric", "8")),
+    "congested": Case("the model in real time on 36 workers, whose links have a third of what they are told; by name also on 64", {
+        "clean": congested(),
+        "starved": congested(starved=2),
+        "deaths": congested(deaths=("8s", "50s")),
+        "64": congested(workers=64),
+    }, light=True, extra=("64",)),
     "slice": Case("16 of the main job's 1,000 workers, with their rows, links and share of S3's requests", {
         "flat": clean(SLICE),
         "burst": clean(BURST),

@@ -35,7 +35,7 @@ class Model:
     burst: int = 0  # bytes
     gib: int = 8
     flags: tuple = ()
-    faults: bool = False
+    faults: float = 0  # when one worker dies and another turns slow, as a share of a clean run's time
 
     @property
     def data(self) -> Data:
@@ -129,8 +129,8 @@ def run(bench: Bench, model: Model, faults: list[dict]) -> tuple[dict, list[dict
 
 
 def modelled(model: Model) -> Callable[[Bench], dict]:
-    """With faults, one worker dies and another's link falls to a tenth, half way through the last clean run of the same version."""
-    clean = dataclasses.replace(model, faults=False)
+    """With faults, one worker dies and another's link falls to a tenth, timed by the last clean run of the same version."""
+    clean = dataclasses.replace(model, faults=0)
 
     def clean_side(bench: Bench) -> dict:
         figures, events = run(bench, clean, [])
@@ -140,7 +140,7 @@ def modelled(model: Model) -> Callable[[Bench], dict]:
     def faulty_side(bench: Bench) -> dict:
         if (bench.old, clean) not in bench.clean_seconds:
             clean_side(bench)
-        at = bench.clean_seconds[bench.old, clean] / 2
+        at = model.faults * bench.clean_seconds[bench.old, clean]
         when = {"on": {"event": "started"}, "at": f"{at:.3f}s"}
         figures, events = run(bench, model, [when | {"do": "kill-silently"}, when | {"do": "slow", "rate": f"{model.mbit / model.shrink / 10}mbit"}])
         if sum(hit < max(times_of(events, "saved")) for hit in times_of(events, "fault")) != 2:
@@ -148,3 +148,13 @@ def modelled(model: Model) -> Callable[[Bench], dict]:
         return figures | {"at": at}
 
     return faulty_side if model.faults else clean_side
+
+
+def congested(workers: int = 36, starved: int = 0, deaths: tuple[str, ...] = ()) -> Callable[[Bench], dict]:
+    """A stand-in for the main job on many machines, in real time. Its links are said to have 200 Mbit/s, and have 64, or 24 if starved.
+    A replacement's has all 200, so deaths look cheaper than they are."""
+    model = Model(workers=workers, cores=1, mbit=200, gib=3)
+    rates = [24 if 0 <= rank - workers // 2 < starved else 64 for rank in range(workers)]
+    faults = [{"do": "slow", "rate": f"{mbit / model.shrink}mbit", "ranks": [rank]} for rank, mbit in enumerate(rates)]
+    faults += [{"on": {"event": "started"}, "at": at, "do": "kill-silently"} for at in deaths]
+    return lambda bench: run(bench, model, faults)[0]

@@ -18,8 +18,8 @@ import (
 var shrunk = []string{
 	// Every size that the engine states in these units: waves, rounds, row groups and buffers.
 	"MiB|GiB",
-	// The engine's other sizes.
-	"leastPiece", "leastWaste", "requestBytes", "cheapFetch", "RoomyColumn", "groupRows", "regroupRows",
+	// The engine's other sizes. A piece, which one rank sends to one other, has its full size.
+	"leastWaste", "requestBytes", "cheapFetch", "RoomyColumn", "groupRows", "regroupRows",
 	// Parts of uploads and downloads.
 	"[sS]mallestPart", "[lL]argestPart", "[cC]hunkSize", "[aA]headPart", "[pP]rogressBytes", "?leastBurst",
 	// Memory that a worker touches whatever it needs.
@@ -30,6 +30,9 @@ var shrunk = []string{
 
 // These go by the number of workers: the model has its share of a prefix's requests, and the topology of 1,000.
 var shared = []string{"[pP]refix(Reads|Writes)", "gridFrom|gridAlwaysFrom", "?shortcutsUpTo", "?MachineRate"}
+
+// These are waits that grow with the ranks. The model waits as long as 1,000 would.
+var perRank = []string{"(reconnect|gap|rest|wait|deal|grace|hold|turn)PerRank"}
 
 const mainWorkers = 1000
 
@@ -80,6 +83,9 @@ func (t tree) scale(shrink, workers int) (err error) {
 	}
 	for _, name := range shared {
 		err = errors.Join(err, t.scaleConstants(name, fmt.Sprintf("* %d / %d", workers, mainWorkers)))
+	}
+	for _, name := range perRank {
+		err = errors.Join(err, t.scaleConstants(name, fmt.Sprintf("* %d / %d", mainWorkers, workers)))
 	}
 	return err
 }
@@ -136,7 +142,7 @@ func isSmall(value ast.Expr) bool {
 	return ok && len(number.Value) <= len("99")
 }
 
-var scaled = regexp.MustCompile("^(?:" + strings.ReplaceAll(strings.Join(slices.Concat(shrunk, shared), "|"), "?", "") + ")$")
+var scaled = regexp.MustCompile("^(?:" + strings.ReplaceAll(strings.Join(slices.Concat(shrunk, shared, perRank), "|"), "?", "") + ")$")
 
 // follows reports whether an expression uses a constant that is scaled itself.
 func follows(value ast.Expr) bool {

@@ -155,6 +155,7 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	}
 	r := d.report(ctx)
 	setStatus(r, err)
+	ended := time.Now()
 	stopAnnouncing = c.keepAnnouncing(ctx, "tidying")
 	if r.Status == report.Refused {
 		err = giveBack(ctx, d.owner, log, *r, err)
@@ -167,6 +168,7 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 		watchdog.Wait(tidyCtx, func() { c.tidy(tidyCtx, d.owner, &stored, err) })
 	}
 	stopAnnouncing()
+	r.TidySeconds = time.Since(ended).Seconds()
 	return c.announceEnd(log, r, err), nil
 }
 

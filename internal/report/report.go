@@ -69,6 +69,7 @@ type Report struct {
 	LaunchSeconds  float64 `json:"launch_seconds"`
 	MeshSeconds    float64 `json:"mesh_seconds"` // from the last registration until every rank has its routes
 	PublishSeconds float64 `json:"publish_seconds"`
+	TidySeconds    float64 `json:"tidy_seconds"` // after _SUCCESS; zero in the stored report
 	RoundsSaved    int     `json:"rounds_saved"`
 	RoundsRedone   int     `json:"rounds_redone"`
 	Replacements   int     `json:"replacements"` // handovers included
