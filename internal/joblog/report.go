@@ -1,14 +1,10 @@
 package joblog
 
 import (
-	"fmt"
 	"maps"
-	"strings"
 
-	"lockstep/internal/lazy"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
-	"lockstep/store"
 )
 
 // Report returns as much of a job's report as its log knows.
@@ -20,7 +16,7 @@ func (h *History) Report() *report.Report {
 	if h.Leader == nil {
 		return r
 	}
-	r.Program, r.Workers, r.RunID, r.Digest = h.Leader.Program, h.Leader.Ranks, h.RunID(), h.digest()
+	r.Program, r.Workers, r.RunID = h.Leader.Program, h.Leader.Ranks, h.RunID()
 	r.Ranks = make([]report.Rank, r.Workers)
 	redone := map[wire.Round]int{}
 	r.EarlierSeconds = h.Earlier.Seconds()
@@ -50,28 +46,6 @@ func (h *History) RunID() string {
 		return ""
 	}
 	return h.Entries[0].Takeover.RunID
-}
-
-// stagedInArgs matches the URL of a file below StagedTables, as an element of a JSON list.
-var stagedInArgs = lazy.Compile(`,?"(?:[^"\\]|\\.)*/` + StagedTables + `[^"]*"`)
-
-// digest leaves out the release, and the tables from the submitter's memory: only that knows whether they are the same.
-func (h *History) digest() string {
-	if len(h.Entries) == 0 {
-		return ""
-	}
-	args, inputs, hasStaged := h.Leader.Args, []byte{}, false
-	for _, in := range h.Entries[0].Inputs {
-		if strings.Contains(in.Name, "/"+StagedTables) {
-			hasStaged = true
-		} else if in.Name != ProgramInput {
-			inputs = append(append(inputs, in.Name...), "\x00"+in.Version+"\x00"...)
-		}
-	}
-	if hasStaged {
-		args = stagedInArgs().ReplaceAll(args, nil)
-	}
-	return store.Hash(fmt.Appendf(nil, "%q %d ", h.Leader.Program, len(args)), args, inputs)
 }
 
 // Usage returns what the job is last known to have used, apart for the workers that had ended and those that had not.

@@ -40,9 +40,6 @@ type Report struct {
 	Epoch   wire.Epoch `json:"epoch"`
 	// RunID is the one that resumes or reports the job. It is empty if the job has not begun, or needs none.
 	RunID string `json:"run_id,omitempty"`
-	// Digest is the same for jobs of one program with the same arguments and inputs, wherever their outputs are.
-	// It does not cover tables that were in Python's memory.
-	Digest string `json:"digest,omitempty"`
 	// AlreadyFinished is set if the output was committed before this run.
 	AlreadyFinished bool `json:"already_finished,omitempty"`
 	// Unsure is set if the command has failed, and cannot tell whether its job has.

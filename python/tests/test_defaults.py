@@ -1,5 +1,8 @@
 """A call that says nothing about a txn doubles no rows, and an overwrite drops no commit that its caller has not seen."""
 
+import datetime
+import decimal
+import os
 import time
 from pathlib import Path
 
@@ -14,6 +17,7 @@ from test_txn import at_the_commit  # noqa: F401
 from test_versions import delete_second_row
 
 import lockstep
+from lockstep._client import _retries
 from lockstep._formats import _iceberg_target
 from lockstep._formats._target import Conflict
 
@@ -59,6 +63,83 @@ def test_a_retry_is_refused_and_its_advice_works(lake, source):
     assert held(lake) == [1, 2]
     write(lake.load(), source, txn="again")
     assert held(lake) == [1, 1, 2, 2]
+
+
+@pytest.mark.parametrize("hashed", [1 << 20, 256], ids=["whole", "by its ends"])
+def test_a_retry_is_known_though_it_writes_its_input_again(lake, monkeypatch, hashed):
+    monkeypatch.setattr(_retries, "HASHED_BYTES", hashed)
+
+    def call(first, last, when):
+        Path("t.csv").write_text("k,night\n" + f"{first},a\n" + "0,a\n" * 1000 + f"{last},a\n")
+        os.utime("t.csv", (when, when))
+        write(lake.load(), "t.csv", "FROM t WHERE k > 0")
+
+    call(1, 2, when=1)
+    with pytest.raises(lockstep.Refused, match="still has them"):
+        call(1, 2, when=2)
+    call(1, 3, when=2)
+    call(4, 3, when=2)
+    assert held(lake) == [1, 1, 2, 3, 3, 4]
+
+
+def test_an_input_that_is_replaced_after_the_job_is_not_taken_for_the_jobs(lake, monkeypatch):
+    pq.write_table(ROWS, "t.parquet")
+    describe = _retries.describe_job
+    with monkeypatch.context() as late:
+        late.setattr(_retries, "describe_job", lambda *job, **how: pq.write_table(OTHER, "t.parquet") or describe(*job, **how))
+        write(lake.load(), "t.parquet")
+    write(lake.load(), "t.parquet")
+    assert held(lake) == [-1, 1, 2]
+
+
+def overwrite(lake, rows):
+    """Is another writer's."""
+    write_deltalake(lake.load(), rows, mode="overwrite") if isinstance(lake, Delta) else lake.load().overwrite(rows)
+
+
+@pytest.mark.parametrize("history", ["kept", "cleared"])
+def test_a_retry_is_known_after_another_writer_has_written_its_rows_again(lake, history):
+    lake.append(ROWS)
+    write(lake.load())
+    overwrite(lake, lake.read())
+    if history == "cleared":
+        lake.forget_history()
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load())
+    assert held(lake) == [1, 1, 2, 2]
+
+
+@pytest.mark.filterwarnings("ignore:Delete operation")
+@pytest.mark.parametrize("seed", [[1, 2], [2, 3], [7]], ids=str)
+def test_a_script_that_resets_the_table_and_appends_may_run_again(lake, seed):
+    for _ in range(2):
+        overwrite(lake, pa.table({"k": seed, "night": ["a"] * len(seed)}))
+        write(lake.load())
+    assert held(lake) == sorted([*seed, 1, 2])
+
+
+@pytest.mark.parametrize("lake", [Delta(), Iceberg()], ids=["delta", "iceberg"])
+def test_rows_are_looked_for_whatever_their_types(lake):
+    columns = {
+        "k": [1, 2],
+        "text": ["x", None],
+        "score": [float("nan"), 0.1],
+        "when": pa.array([0, 1], pa.timestamp("us", "UTC")),
+        "day": [datetime.date(1, 1, 1), None],
+        "price": [decimal.Decimal("1.10"), None],
+        "flag": [True, False],
+        "raw": [b"\xff", b""],
+        "list": [[1], None],
+    }
+    rows = pa.table(columns)
+    lake.create(rows.schema)
+    write(lake.load(), rows)
+    overwrite(lake, rows.set_column(0, "k", [[3, 4]]))
+    write(lake.load(), rows)
+    overwrite(lake, lake.read())
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load(), rows)
+    assert held(lake) == [1, 2, 3, 4]
 
 
 def test_a_retry_is_known_after_a_compaction_and_without_the_history(lake):

@@ -10,8 +10,6 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import write_deltalake
-from lakes import Delta
 from test_defaults import ROWS, held, lake, write  # noqa: F401
 from test_equal_values import run as run_text
 from test_identity import answer, put
@@ -26,22 +24,12 @@ def gives(query, table, wanted):
         assert lockstep.sql(query, tables={"t": table}, workers=1, no_namespaces=True).arrow()[0].to_pylist() == wanted
 
 
-def test_a_retry_that_writes_its_input_again_doubles_no_rows(lake):  # noqa: F811
-    for when in 1, 2:
-        pq.write_table(ROWS, "t.parquet")
-        os.utime("t.parquet", (when, when))
+def test_a_retry_that_reads_the_table_doubles_no_rows(lake):  # noqa: F811
+    lake.append(ROWS)
+    for _ in range(2):
         with contextlib.suppress(lockstep.Refused):
-            write(lake.load(), "t.parquet")
-    assert held(lake) == [1, 2]
-
-
-def test_a_retry_doubles_no_rows_that_another_writer_has_written_again(lake):  # noqa: F811
-    write(lake.load())
-    rows = lake.read()
-    write_deltalake(lake.load(), rows, mode="overwrite") if isinstance(lake, Delta) else lake.load().overwrite(rows)
-    with contextlib.suppress(lockstep.Refused):
-        write(lake.load())
-    assert held(lake) == [1, 2]
+            write(lake.load(), lake.load(), "SELECT k + 2 AS k, night FROM t WHERE k < 3")
+    assert held(lake) == [1, 2, 3, 4]
 
 
 def test_a_step_sees_no_stray_file_that_comes_under_one_name_in_every_attempt():

@@ -22,8 +22,9 @@ from typing import Any
 
 import pyarrow.fs
 
-from lockstep._client import _inputs, _staging
+from lockstep._client import _inputs, _retries, _staging
 from lockstep._client._overwrite import Reading
+from lockstep._client._retries import LOOK_FOR_ROWS
 from lockstep._errors import Error, Failed, Refused, unreadable
 from lockstep._formats import _libraries, _output_files
 from lockstep._formats._output_files import Written
@@ -39,7 +40,6 @@ RESUME_SECONDS = 24 * 3600
 WAITS_FOR_ANOTHER_CALLER = 30, 60, 120, 240, 480, 960
 # Each that fails is taken by a caller with the same txn and another job.
 LOCATION_TRIES = 100
-LOOK_FOR_ROWS = "look for its rows, and give a new txn if they are not there"
 
 
 class _Vacuumed(Failed):
@@ -72,7 +72,7 @@ class Write:
         self.target, self._mode, self._txn = target, mode, txn
         self._reading = Reading(target)
         self._failures: tuple[type[Exception], ...] = (Error, Conflict, *target.errors)
-        self._in_memory: list[str] = []  # what each input holds, if the job's own digest does not say
+        self._in_memory: list[str] = []  # what each input holds, if the job's log does not say
         self._number = secrets.randbits(63)  # Delta's record is a signed integer.
         self._prefix = self._prefix_of(txn or self._number)
         self._old_prefix = _prefix(target, txn) if txn else self._prefix  # Release 08eb69c1 put the txn's files there.
@@ -130,13 +130,17 @@ class Write:
         record: str | Call | None = None
         try:
             with _described(shape) as into:
-                report, files = self._finish(lambda location: _see_through(job, location, into), used[-1:], fresh, shape)
-            record = self._txn or Call(_hash(f"{report['digest']} {self._in_memory} {self._mode} {run_id}"), self._number)
+                place, report, files = self._finish(lambda location: _see_through(job, location, into), used[-1:], fresh, shape)
+            record = self._txn or self._call(place, report["job"], run_id)
             return self._commit(files, shape, record) or report
         except _Vacuumed:
             raise
         except self._failures as error:
             return self._after(error, record) or report
+
+    def _call(self, location: str, job: str, run_id: object) -> Call:
+        described = _retries.describe_job(location, job, by_content=self._mode == "append")
+        return Call(_hash(f"{described} {self._in_memory} {self._mode} {run_id}"), self._number)
 
     @contextmanager
     def _before_the_job(self) -> Iterator[None]:
@@ -165,23 +169,6 @@ class Write:
 
     def _has_committed(self, record: str | Call | None) -> bool:
         return isinstance(record, Call) and self.target.last_call(record.job) == record.number
-
-    def _check_no_retry(self, call: Call, files: Sequence[Written]) -> None:
-        """Refuses to append rows that the same job has appended, unless those are known to be gone."""
-        target = self.target
-        if (earlier := target.last_call(call.job)) is None:
-            return
-        beside = target.rows_at(target.version(), files) or {}
-        if not beside and not (files and target.may_have_changed_values(call.job) and target.files()):
-            return
-        prefix = self._prefix_of(earlier)
-        said = f"an earlier call with the same arguments and inputs has appended these rows to {target.name}"
-        if any(url.startswith(prefix) for url in beside):
-            raise Refused(
-                f"{said}, which still has them, so this one has committed nothing. To append them again, give a new txn"
-            )
-        if target.may_have_moved_rows(call.job, prefix):
-            raise Refused(f"{said}, which has rewritten their files and may still have them: {LOOK_FOR_ROWS}")
 
     def _earlier(self) -> dict[str, Any] | None:
         if self._txn is None or (rows := self.target.rows_of(self._txn)) is None:
@@ -213,17 +200,17 @@ class Write:
 
     def _finish(
         self, job: Callable[[str], dict[str, Any]], used: Sequence[str], fresh: str, shape: Shape
-    ) -> tuple[dict[str, Any], list[Written]]:
+    ) -> tuple[str, dict[str, Any], list[Written]]:
         """Resumes the job in a used location, unless that has another job, or a vacuum may have come for its files."""
         for location in used:
             if _output_files.oldest(location) > time.time() - RESUME_SECONDS and not _output_files.has_lost_files(location):
                 try:
-                    return job(location), _output_files.read(location, shape.columns)
+                    return location, job(location), _output_files.read(location, shape.columns)
                 except Refused:  # If the location is not the cause, it is refused again.
                     pass
         for _ in range(LOCATION_TRIES):
             try:
-                return job(fresh), _output_files.read(fresh, shape.columns)
+                return fresh, job(fresh), _output_files.read(fresh, shape.columns)
             except Refused as refusal:
                 if "location, or give --overwrite" not in str(refusal):  # internal/location says so of another job's.
                     raise
@@ -239,8 +226,13 @@ class Write:
                 return earlier
             if self._has_committed(record):  # The commit was sent twice, and came before itself.
                 break
-            if files and self._mode == "append" and isinstance(record, Call):
-                self._check_no_retry(record, files)
+            if (
+                files
+                and self._mode == "append"
+                and isinstance(record, Call)
+                and (last := target.last_call(record.job)) is not None
+            ):
+                _retries.refuse_if_rows_remain(target, record.job, self._prefix_of(last), files)
             if target.shape(self._mode) != shape:
                 raise Failed(f"the columns or partitions of {target.name} changed during the job, so nothing was committed")
             self._reading.check_unchanged(files, self._mode)

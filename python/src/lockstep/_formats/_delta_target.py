@@ -174,6 +174,10 @@ class DeltaTarget:
     def last_call(self, job: str) -> int | None:
         return self._table.transaction_version(_call(job))
 
+    def version_before(self, job: str) -> int | None:
+        first = self._table.transaction_version(_call_place(job))
+        return first - 1 if first else None
+
     def may_have_moved_rows(self, job: str, prefix: str) -> bool:
         def count_at(version: int) -> int:
             return sum(url.startswith(prefix) for url in self._files_at(version) or [])

@@ -120,6 +120,10 @@ class IcebergTarget:
         call = self._calls().get(f"{CALL}.{job}")
         return None if call is None else int(call[1])
 
+    def version_before(self, job: str) -> int | None:
+        place = self._calls()[f"{CALL}.{job}"][0]
+        return next((one.parent_snapshot_id for one in self._table.snapshots() if _place(one) == place), None)
+
     def may_have_moved_rows(self, job: str, prefix: str) -> bool:
         place, may_have = self._calls()[f"{CALL}.{job}"][0], False
         for snapshot in self._ancestors():

@@ -87,6 +87,9 @@ class Target(Protocol):
     def last_call(self, job: str) -> int | None:
         """Returns the number of the last call that has committed a job, if the table has a record of one."""
 
+    def version_before(self, job: str) -> object | None:
+        """Returns the version on which that commit built, if the table still knows it."""
+
     def may_have_moved_rows(self, job: str, prefix: str) -> bool:
         """Is false if the history shows that no row of that commit, whose files have the prefix, is now in another file."""
 
