@@ -379,6 +379,24 @@ def test_numeric_categories_in_a_file_compare_as_numbers_as_in_pandas():
     assert greatest("t.parquet", "max") == pd.read_parquet("t.parquet")["c"].max() == 3
 
 
+def write_as_fastparquet(*values):
+    """Its dictionary has the categories in their order, and it writes no Arrow schema."""
+    table = in_order(*values)
+    with pq.ParquetWriter("t.parquet", table.schema, store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"pandas": table.schema.metadata[b"pandas"].replace(b"pyarrow", b"fastparquet")})
+
+
+@pytest.mark.parametrize("values", [(-1, 2, 256), (-1.5, -0.5, 2.0)], ids=str)
+def test_numbers_that_fastparquet_has_put_in_another_order_refuse_only_what_needs_it(values):
+    write_as_fastparquet(*values)
+    assert greatest("t.parquet", "ascending") == values[-1]
+    write_as_fastparquet(*reversed(values))
+    with pytest.raises(lockstep.Refused, match="do not ascend"):
+        greatest("t.parquet", "descending")
+    assert lockstep.sql("FROM t WHERE c = 2", tables={"t": "t.parquet"}, out="equal", **QUIET).rows == 1
+
+
 def test_damage_that_leaves_a_valid_file_is_read_as_pyarrow_reads_it():
     file, value = Path("t.parquet"), 0x1122334455667788
     pq.write_table(pa.table({"v": [0, value, 2**62]}), file, compression="none", use_dictionary=False)
@@ -728,6 +746,14 @@ def test_an_enum_of_polars_1_16_is_passed_on():
     schema = pa.schema([pa.field("e", levels.type, metadata={"POLARS.CATEGORICAL_TYPE": "ENUM"})])
     pq.write_table(pa.table([levels], schema=schema), "t.parquet")
     assert lockstep.sql("FROM t", tables={"t": "t.parquet"}, out="out", workers=1).rows == 3
+
+
+@pytest.mark.parametrize("query", ["FROM t", "SELECT e, count(*) AS n FROM t GROUP BY e ORDER BY n"])
+def test_an_enum_whose_values_do_not_repeat_has_its_dictionary_too(query):
+    genes = [f"gene{n}" for n in range(60_000)]
+    pl.DataFrame({"e": pl.Series(genes[::-1], dtype=pl.Enum(genes))}).write_parquet("t.parquet")
+    files = lockstep.sql(query, tables={"t": "t.parquet"}, out="out", workers=2, no_namespaces=True).files()
+    assert {chunk.dictionary.to_pylist() == genes for file in files for chunk in pq.read_table(file)["e"].chunks} == {True}
 
 
 def test_an_enums_dictionary_has_its_order_and_its_bounds_only_what_is_there():

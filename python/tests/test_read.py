@@ -10,11 +10,13 @@ import uuid
 
 import duckdb
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from polars.testing import assert_frame_equal
 
 import lockstep
 
@@ -345,3 +347,56 @@ def test_a_filter_refuses_what_the_stored_values_cannot_answer():
                 assert r.read(f"t/{name}", ["k"], where=where).read_all()["k"].to_pylist() == [2], where
     """
     run(program, "t/pandas", workers=1)
+
+
+@pytest.mark.parametrize("size", [3, 2000])
+def test_an_enums_dictionary_has_its_order_in_a_step_and_in_its_output(size):
+    """Polars before 1.32 takes the dictionary for the enum. A shuffle cuts a large one down."""
+    kind = pl.Enum([f"level{n}" for n in range(size)])
+    frame = pl.DataFrame({"k": [1, 2, 3, 4], "e": pl.Series(["level2", None, "level0", "level1"], dtype=kind)})
+    frame = frame.with_columns(l=pl.concat_list("e", "e"), s=pl.when(pl.col("k") > 1).then(pl.struct("e")))
+    frame.write_parquet("t.parquet")
+    check = f"""
+        def check(t):
+            parts = t["e"].chunks + [c.values for c in t["l"].chunks] + [c.field("e") for c in t["s"].chunks]
+            assert all(part.dictionary.to_pylist() == [f"level{{n}}" for n in range({size})] for part in parts)
+            return t
+        """
+    step = """
+        def step(r):
+            t = check(r.shuffle(check(r.read(r.args).read_all()), by="k"))
+            r.write(t.set_column(1, t.field(1), t["e"].cast(pa.string()).dictionary_encode().cast(t["e"].type)))
+        """
+    files = run(check + step, "t.parquet", workers=2).files()
+    assert_frame_equal(pl.read_parquet(files).sort("k"), frame)
+    for column in (table["e"] for table in map(pq.read_table, files) if table["e"].null_count < len(table)):
+        assert column.chunk(0).dictionary.to_pylist() == kind.categories.to_list()
+
+
+def test_a_frame_of_polars_keeps_its_nested_enums_through_a_shuffle_and_a_write():
+    frame = pl.DataFrame({"k": [1, 2], "e": pl.Series(["hi", "lo"], dtype=pl.Enum(["lo", "mid", "hi"]))})
+    frame = frame.with_columns(l=pl.concat_list("e"), s=pl.struct("e"), ls=pl.concat_list(pl.struct("e")))
+    frame.write_parquet("t.parquet")
+    step = """
+        import polars as pl
+        def step(r):
+            r.write(pl.from_arrow(r.shuffle(pl.from_arrow(r.read(r.args).read_all()), by="k")))
+        """
+    assert_frame_equal(pl.read_parquet(run(step, "t.parquet", workers=2).files()).sort("k"), frame)
+
+
+def test_a_shuffle_gives_the_ordered_categories_in_lists_one_order():
+    step = """
+        def step(r):
+            order = ["lo", "hi"] if r.rank == 0 else ["lo", "mid", "hi"]
+            values = pa.DictionaryArray.from_arrays(pa.array(range(len(order)), pa.int32()), order, ordered=True)
+            lists = pa.ListArray.from_arrays(range(len(order) + 1), values)
+            kinds = pa.list_(values.type), pa.large_list(values.type), pa.list_(values.type, 1)
+            t = pa.table({"k": [1] * len(order)} | {str(kind): lists.cast(kind) for kind in kinds})
+            got = r.shuffle(t, by="k")
+            assert got.schema == t.schema
+            if len(got):
+                r.write({"order": [" ".join(c.chunk(0).values.dictionary.to_pylist()) for c in got.columns[1:]]})
+        """
+    write("t.parquet", {"k": [1]})
+    assert set(run(step, "t.parquet", workers=2).dataset().to_table()["order"].to_pylist()) == {"lo mid hi"}

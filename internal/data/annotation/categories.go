@@ -24,6 +24,9 @@ type orderedPart struct {
 // ErrNoOrder says that the categories of a column have no one order.
 var ErrNoOrder = errors.New("no one list of them is known for all of its values")
 
+// ErrNotAscending says that categories which are numbers or times have an order of their own.
+var ErrNotAscending = errors.New("they are numbers or times that do not ascend, and only text can be given another order")
+
 // and returns the order of the values of two parts.
 func (p *orderedPart) and(other *orderedPart) *orderedPart {
 	if p.enum != nil && slices.Equal(p.enum, other.enum) {
@@ -81,10 +84,14 @@ func (c *Column) OfLiterals(literals []string) *Column {
 // Literals returns those that OfLiterals was given, or nil.
 func (c *Column) Literals() []string { return c.literals }
 
-// noteOrderedCategories marks a part as one. Readers restore such an order for strings and bytes alone.
+// noteOrderedCategories marks a part as one. pyarrow writes such an order for strings and bytes alone, and fastparquet for numbers too.
 func (c *Column) noteOrderedCategories(w *parsedFooter, t columnar.Type, path string) {
-	if t.Form == columnar.Value && t.Leaf.Width == 0 && c.ordered[path] == nil {
-		c.ordered[path] = &orderedPart{file: w.URL()}
+	if t.Form != columnar.Value || c.ordered[path] != nil {
+		return
+	}
+	// An output has numbers without their order, as pyarrow's file of them does.
+	if isNumber := t.Leaf.Width > 0; !isNumber || w.pandas.Creator.Library == "fastparquet" {
+		c.ordered[path] = &orderedPart{file: w.URL(), chosen: isNumber}
 	}
 }
 
@@ -256,7 +263,7 @@ func (c *Column) WithCategories(t columnar.Type, read func(leaf int) ([]string, 
 	able.ordered = maps.Clone(c.ordered)
 	for leaf, path := range leafPaths(t, "") {
 		if p := c.ordered[path]; p != nil && p.categories == nil {
-			able.ordered[path] = &orderedPart{file: p.file, categories: sync.OnceValues(func() ([]string, error) { return read(leaf) })}
+			able.ordered[path] = &orderedPart{file: p.file, chosen: p.chosen, categories: sync.OnceValues(func() ([]string, error) { return read(leaf) })}
 		}
 	}
 	return &able

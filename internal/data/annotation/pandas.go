@@ -17,6 +17,7 @@ const pandasKey, pandasZoneTopic = "pandas", "the time zone in pandas"
 // pandasFrame is what pandas notes in a footer.
 type pandasFrame struct {
 	Columns []pandasColumn
+	Creator struct{ Library string }
 	// Each is the name of a column, or describes a range of numbers that is not stored.
 	Indexes []any `json:"index_columns"`
 }

@@ -49,6 +49,20 @@ func (b *bounds) add(values *columnar.Column) {
 	}
 }
 
+// Ascend reports whether none of a column's first n values is less than one before it. They have no nulls.
+func Ascend(values *columnar.Column, n int) bool {
+	var b bounds
+	var one columnar.Column
+	for i := range n {
+		one.Reset(values.Leaf)
+		one.Data = append(one.Data, values.Bytes(i)...)
+		if b.add(&one); !b.unordered && !bytes.Equal(b.greatest, one.Data) {
+			return false
+		}
+	}
+	return true
+}
+
 func (b *bounds) begin(values *columnar.Column) {
 	if b.least == nil {
 		b.least, b.greatest = setBound([]byte{}, values.Bytes(0)), setBound([]byte{}, values.Bytes(0))

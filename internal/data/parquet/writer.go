@@ -47,7 +47,8 @@ type WriteOptions struct {
 	// Repeated names the fields of strings of which a row group has many, each a few times. With Zstandard they get no dictionary
 	// either, and their repeats are matches. All writers of a table must name the same. For numbers, each writer sees that itself.
 	Repeated map[string]bool
-	// Entries has, by leaf, the strings with which each of its dictionaries begins. Polars before 1.32 takes those for an enum's order.
+	// Entries has, by leaf, the strings with which each of its dictionaries begins. Polars before 1.32 takes those for an enum's order,
+	// so it overrules Unique and Repeated.
 	Entries map[int][]string
 	// Metadata goes into the footer.
 	Metadata map[string]string
@@ -163,17 +164,17 @@ func (w *Writer) NewRowGroupWriter() *RowGroupWriter {
 	for i := range gw.columns {
 		c, leaf := &gw.columns[i], &w.schema.Leaves[i]
 		*c = columnWriter{compressor: compressor{codec: w.codec, matchesSnappy: w.codec == format.Snappy && !w.basic}, leaf: leaf, basic: w.basic, pageBytes: pageBytes, scratch: &gw.scratch, everRepeats: no}
-		c.mayIndex, c.indexer.Limits = !w.plain && leaf.Physical != format.Boolean && !w.unique[leaf.Path[0]], limits
+		first := firstEntries(leaf, w.entries[i])
+		c.mayIndex, c.indexer.Limits = !w.plain && leaf.Physical != format.Boolean && (first != nil || !w.unique[leaf.Path[0]]), limits
 		switch mayMatch := w.codec == format.Zstd && mayRepeat(leaf); {
 		case !c.mayIndex || w.basic || w.bare:
 		case leaf.Kind != columnar.String && mayMatch:
 			c.everRepeats = undecided
 		case leaf.Kind != columnar.String:
-		case mayMatch && w.repeated[leaf.Path[0]]:
+		case mayMatch && w.repeated[leaf.Path[0]] && first == nil:
 			c.everRepeats, c.indexer.Private = yes, true
 		default: // The row group ends once such a dictionary has taken its room.
-			c.mustIndex, c.indexer.Limits.Soft = true, true
-			c.first = firstEntries(leaf, w.entries[i])
+			c.mustIndex, c.indexer.Limits.Soft, c.first = true, true, first
 		}
 		c.startChunk()
 	}

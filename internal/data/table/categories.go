@@ -21,7 +21,7 @@ func (t *Table) Meanings(ctx context.Context) []*annotation.Column {
 	return columns
 }
 
-// readCategories returns the dictionary that one of a field's leaves has in all row groups.
+// readCategories returns the dictionary that one of a field's leaves has in all row groups. Numbers need none if they ascend in each.
 func (t *Table) readCategories(ctx context.Context, field, leaf int) (categories []string, _ error) {
 	const readsAtOnce = 64
 	var mu sync.Mutex
@@ -46,7 +46,7 @@ func (t *Table) readCategories(ctx context.Context, field, leaf int) (categories
 		}
 	}
 	err := reads.Wait()
-	if err == nil && categories == nil && t.Rows > 0 {
+	if err == nil && categories == nil && t.Rows > 0 && t.Schema.Leaves[t.Schema.Fields[field].First+leaf].Width == 0 {
 		err = annotation.ErrNoOrder
 	}
 	return categories, err
@@ -61,10 +61,19 @@ func firstDictionary(ctx context.Context, view *parquet.View, g parquet.Group, l
 	if err := reader.Next(rows); err != nil {
 		return nil, err
 	}
-	if d := rows.Columns[leaf].Dictionary; d != nil {
-		for i := range d.Len() - min(int(d.Entries.Leaf.MaxDef), 1) { // The reader adds one for NULL.
-			entries = append(entries, string(d.Entries.Bytes(i)))
+	d := rows.Columns[leaf].Dictionary
+	if d == nil {
+		return nil, nil
+	}
+	n := d.Len() - min(int(d.Entries.Leaf.MaxDef), 1) // The reader adds one for NULL.
+	if d.Entries.Leaf.Width > 0 {
+		if !parquet.Ascend(&d.Entries, n) {
+			return nil, annotation.ErrNotAscending
 		}
+		return nil, nil
+	}
+	for i := range n {
+		entries = append(entries, string(d.Entries.Bytes(i)))
 	}
 	return entries, nil
 }

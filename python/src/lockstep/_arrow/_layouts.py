@@ -1,11 +1,14 @@
 """Puts Arrow's rarer layouts into ones from which pyarrow can take rows, and which it can concatenate."""
 
+import operator
 from collections.abc import Callable, Iterator
 from typing import TypeAlias
 
 import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import types
+
+from lockstep._arrow import _enums
 
 # Where an array lies in a column: the names of the struct members on the way.
 Path: TypeAlias = tuple[str, ...]
@@ -134,7 +137,7 @@ def rewritten(t: pa.DataType, rule: Rule) -> pa.DataType:
 
 
 def rewrite(a: pa.Array, rule: Rule, path: Path = ()) -> pa.Array:
-    """Applies a rule at every depth but inside a union or a run-end encoding."""
+    """Applies a rule at every depth but inside a union or a run-end encoding. Returns the array itself if it changes nothing."""
     t = a.type
     if (changed := rule(a, path)) is not None:
         return rewrite(changed, rule, path)
@@ -142,17 +145,24 @@ def rewrite(a: pa.Array, rule: Rule, path: Path = ()) -> pa.Array:
         storage = rewrite(a.storage, rule, path)
         return a if storage.type == t.storage_type else storage
     if types.is_dictionary(t):
-        return pa.DictionaryArray.from_arrays(a.indices, rewrite(a.dictionary, rule, path), ordered=t.ordered)
+        entries = rewrite(old := a.dictionary, rule, path)
+        return a if entries is old else pa.DictionaryArray.from_arrays(a.indices, entries, ordered=t.ordered)
     if t.num_fields == 0 or types.is_union(t) or types.is_run_end_encoded(t):
         return a
     if types.is_struct(t):
-        members = [rewrite(a.field(i), rule, (*path, t[i].name)) for i in range(t.num_fields)]
+        before = [a.field(i) for i in range(t.num_fields)]
+        members = [rewrite(member, rule, (*path, field.name)) for field, member in zip(t, before, strict=True)]
+        if all(map(operator.is_, before, members)):
+            return a
         fields = [field.with_type(member.type) for field, member in zip(t, members, strict=True)]
         return pa.StructArray.from_arrays(members, fields=fields, mask=a.is_null())
     offsets, old = flatten(a)
     new = rewrite(old, rule, path)
-    if new.type == old.type:
+    if new is old:
         return a
     if types.is_map(t):
-        return pa.MapArray.from_arrays(offsets.cast(pa.int32()), new.field(0), new.field(1), mask=a.is_null())
-    return pa.LargeListArray.from_arrays(offsets, new, mask=a.is_null())
+        lists = pa.MapArray.from_arrays(offsets.cast(pa.int32()), new.field(0), new.field(1), mask=a.is_null())
+    else:
+        element = pa.field("item", new.type, metadata=_enums.note_of(t.field(0)))
+        lists = pa.LargeListArray.from_arrays(offsets, new, pa.large_list(element), mask=a.is_null())
+    return lists.cast(t) if new.type == old.type and not types.is_list_view(t) and not types.is_large_list_view(t) else lists

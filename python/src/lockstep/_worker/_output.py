@@ -4,6 +4,7 @@ import json
 import pickle
 import zlib
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -11,7 +12,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from pyarrow import types
 
-from lockstep._arrow import _columns, _frames, _layouts
+from lockstep._arrow import _columns, _enums, _frames, _layouts
 from lockstep._arrow._layouts import Path
 from lockstep._worker._connection import Outgoing, Part
 
@@ -132,20 +133,23 @@ def _written(table: pa.Table) -> tuple[pa.Table, Outgoing]:
         if "_view" in text and "extension<" not in text:  # pyarrow cannot read a view together with every other layout.
             column = _layouts.without_views(column)
         if "dictionary<" in text:
-            column = _layouts.rewrite_table(column, _readable_dictionary)
+            # Polars panics at a signed index of an enum in a struct or a list.
+            index = pa.uint32() if field.type.num_fields and _enums.has_one(column.field(0)) else pa.int32()
+            column = _layouts.rewrite_table(column, partial(_readable_dictionary, index))
         if column.field(0) != field:
             table = table.set_column(i, column.field(0), column[0])
+    table = _enums.in_order(table)
     pq.write_table(table, file)
     return table, file
 
 
-def _readable_dictionary(a: pa.Array, _: Path) -> pa.Array | None:
+def _readable_dictionary(index: pa.DataType, a: pa.Array, _: Path) -> pa.Array | None:
     if not types.is_dictionary(a.type):
         return None
     if types.is_duration(a.type.value_type):
         return _layouts.decode(a)  # It would be read back as bare numbers.
-    if a.type.index_type.bit_width < pa.int32().bit_width:  # Other files may have more entries than this one can number.
-        return pa.DictionaryArray.from_arrays(a.indices.cast(pa.int32()), a.dictionary, ordered=a.type.ordered)
+    if a.type.index_type.bit_width < index.bit_width:  # Other files may have more entries than this one can number.
+        return pa.DictionaryArray.from_arrays(a.indices.cast(index), a.dictionary, ordered=a.type.ordered)
     return None
 
 

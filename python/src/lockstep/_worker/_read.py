@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from lockstep._arrow import _enums
 from lockstep._worker._connection import Data, Message
 from lockstep._worker._turns import Turns
 
@@ -75,4 +76,4 @@ def _table_in(file: Data, in_micros: list[int]) -> pa.Table:
         coarse = read_in("us")
         for place in in_micros:
             table = table.set_column(place, coarse.field(place), coarse.column(place))
-    return table
+    return _enums.in_order(table)

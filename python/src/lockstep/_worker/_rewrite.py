@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from pyarrow import types
 
-from lockstep._arrow import _frames, _layouts
+from lockstep._arrow import _enums, _frames, _layouts
 from lockstep._arrow._layouts import Path
 from lockstep._worker import _output
 from lockstep._worker._connection import Data, Worker
@@ -122,7 +122,7 @@ def _conformed(table: pa.Table, schema: pa.Schema, hasher: Hasher) -> pa.Table:
         columns = [own.get(name, pa.nulls(table.num_rows)) for name in schema.names]
     columns = [_converted(column, field, hasher) for column, field in zip(columns, schema, strict=True)]
     described = _frames.described_for_all(schema.with_metadata(table.schema.metadata or {}), [table.schema])
-    return pa.Table.from_arrays(columns, schema=described)
+    return _enums.in_order(pa.Table.from_arrays(columns, schema=described))
 
 
 def _converted(column: pa.ChunkedArray, field: pa.Field, hasher: Hasher) -> pa.Array | pa.ChunkedArray:

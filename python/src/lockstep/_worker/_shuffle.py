@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from lockstep._arrow import _columns, _frames, _layouts
+from lockstep._arrow import _columns, _enums, _frames, _layouts
 from lockstep._worker._connection import Part
 from lockstep._worker._hashing import Hasher
 
@@ -100,4 +100,4 @@ def merge(streams: Sequence[bytearray]) -> pa.Table:
     merged = pa.concat_tables([pa.ipc.open_stream(pa.py_buffer(stream)).read_all() for stream in streams])
     with contextlib.suppress(pa.ArrowException):
         merged = merged.unify_dictionaries()  # which pyarrow needs to group or sort
-    return merged
+    return _enums.in_order(merged)
