@@ -16,4 +16,11 @@ A file with a unique name was read twice if it had been copied from `night/` to 
 
 **Test.** `TestACopyWithAUniqueNameIsRefusedInAnyFolder`. Its last step shows what is left, which is [a limit](../../docs/tables.md#what-a-table-cannot-show): Spark, DuckDB, pyarrow and Polars read both files too.
 
+**Narrowed.** pyarrow names all of a file's partitions in one way. So a numbered folder above a `name=value` one is not its work, and a copy from `2027-01-08/chrom=1/` to `2027-01-09/chrom=1/` is now refused.
+That is the likelier copy, since pandas' `partition_cols` writes just those names. `TestACopyInAFolderThatDiffersOnlyInNumbersIsRefused`.
+
+**No fix is possible for the rest.** With pyarrow 27 we wrote `k = 1, 2, 1, 2` and `n = 1, 1, 2, 2`, partitioned by `n`. Then we wrote `k = 1, 2` to `1/`, and copied that to `2/`.
+Each tree has `1/ID-0.parquet` and `2/ID-0.parquet` under one random id, and all four files have the same MD5. The first table has four rows, and the second two.
+pandas' metadata usually names a partition column, but not one that was appended in Arrow, so its silence proves no copy.
+
 **Still open,** and expected to fail: `test_a_copy_of_pyarrow_s_file_in_a_numbered_folder_does_not_count`.

@@ -15,5 +15,7 @@ It also fails a job that skipped only by partitions, if a filter's column has fa
 
 **Open.** Statistics that are false only in row groups that are skipped cannot be seen without reading those. An Iceberg catalog that plans scans is still believed, and parquet-mr 1.8 to 1.16 are still judged by their reports.
 
+Take a sound file, and change a value in a skipped row group's page so that it matches the filter. No byte that the job reads differs, and the right answer does. So every fix reads every row group of the filter's columns, which is the cost that the statistics exist to save.
+
 **Tests.** `TestAReleaseLaterThanAnyTestedMakesNoFilterSkipRows`, `TestAnAuditPassesTrueStatisticsAndFindsThoseThatRealWritersGotWrong`, `TestStatisticsThatARowContradictsFailAJobThatHasSkippedByThem`.
 `TestGapAFilterLosesRowsIfOnlyTheStatisticsOfSkippedRowGroupsAreFalse` shows what is open.

@@ -22,4 +22,10 @@ A partition by pandas' categories is text, as when pandas writes it.
 
 Shown by `test_the_chunks_of_a_table_give_its_categories_one_order` and the three tests after it in `python/tests/test_meaning_edges.py`.
 
+**fastparquet was another matter.** Trying pandas' other engine showed that its two files differ: the dictionary page has the numbers in their order. pandas gave 1 for the greatest of 3 < 2 < 1, and we gave 3.
+Such a column's dictionaries are now read when a query needs its order, as those of text are. If they ascend, the query runs as before. If not, it is refused, as for a table in memory.
+We ran 17 jobs on each of eight such columns before and after. Only the two that do not ascend changed, and only where they are ordered or put in a list. `test_numbers_that_fastparquet_has_put_in_another_order_refuse_only_what_needs_it`.
+
+**For pyarrow's file no fix is possible.** `Categorical([1, 2, 3, 1], order, ordered=True)` gives a file with one MD5 for the orders `[1, 2, 3]` and `[3, 2, 1]`. The greatest is 3 in one and 1 in the other.
+
 **Still open,** and expected to fail: `test_ordered_numbers_in_a_file_of_pandas_keep_their_order`.

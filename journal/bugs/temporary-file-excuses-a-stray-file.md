@@ -23,3 +23,6 @@ An independent test of our first fix failed right jobs whose temporary files did
 **Still open,** and expected to fail: `test_a_step_sees_no_stray_file_that_comes_under_one_name_in_every_attempt`, `test_a_step_sees_no_stray_file_in_a_new_folder_beside_a_temporary_file` and `test_a_step_that_lists_a_bucket_itself_counts_no_object_that_comes_and_goes`.
 
 **A second test of the fix** had `tmprss2.csv`, a gene, taken for temporary. Only the names that `mktemp` and `tempfile` draw are now. It also found the price of counting folders: an empty temporary folder with a new name in each attempt fails the job, if the input has folders. The kernel does not say what a folder that is gone held, and a stray in it would be a wrong answer, so that stays. A glob that could not descend into it should excuse it. `test_a_step_may_make_a_temporary_folder_among_partitions` is expected to fail.
+
+**Why a name that recurs has no fix.** One step makes `in/scratch.txt`, lists `in/`, keeps the names that it knows, and removes the file. Another lists `in/` while someone else's `in/scratch.txt` is there, and keeps all. The kernel sees the same creation, listing and removal, and only the second is wrong.
+inotify could say that a listing fell within the file's life, but that fails the first step too. A watch on each new folder would be set after its files may have gone, and would take a temporary folder's files for strays.

@@ -118,7 +118,9 @@ func TestACopyWithAUniqueNameIsRefusedInAnyFolder(t *testing.T) {
 
 func TestACopyInAFolderThatDiffersOnlyInNumbersIsRefused(t *testing.T) {
 	const pyarrows, sparks = "/6f1c2b9e3a474d0c9b550e8f7a1d2c34-0.parquet", "/part-00000-6f1c2b9e-3a47-4d0c-9b55-0e8f7a1d2c34-c000.parquet"
-	for original, copied := range map[string]string{"night1" + pyarrows: "night2" + pyarrows, "2026-01-01" + sparks: "2026-01-02" + sparks} {
+	for original, copied := range map[string]string{
+		"night1" + pyarrows: "night2" + pyarrows, "2026-01-01" + sparks: "2026-01-02" + sparks, "2027-01-01/c=1" + pyarrows: "2027-01-02/c=1" + pyarrows,
+	} {
 		t.Run(original[:6], func(t *testing.T) {
 			c := newTableTrial(t, false)
 			c.put(original, "i AS k")

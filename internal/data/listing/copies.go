@@ -83,8 +83,9 @@ func checkCopies(ctx context.Context, s *Stores, files []File, footers []*parque
 // seriesOf returns a file's folder, less the steps that may be pyarrow's partitions by a number or a date.
 func seriesOf(url string) string {
 	steps := strings.Split(path.Dir(url), "/")
-	for i, step := range steps {
-		if pyarrowsName.MatchString(path.Base(url)) && numberOrDate.MatchString(step) {
+	// It names all of a file's partitions in one way, so none lies above a name=value.
+	for i := len(steps) - 1; i >= 0 && !strings.Contains(steps[i], "="); i-- {
+		if pyarrowsName.MatchString(path.Base(url)) && numberOrDate.MatchString(steps[i]) {
 			steps[i] = "0"
 		}
 	}

@@ -111,7 +111,9 @@ func (s *stores) checkOtherFolders(ctx context.Context, files []inputFile, found
 		if !byPyarrow.MatchString(f.url) {
 			return path.Dir(f.url)
 		}
-		return numericSteps().ReplaceAllStringFunc(path.Dir(f.url)+"/", func(steps string) string { return strings.Repeat("/", strings.Count(steps, "/")) })
+		folder := path.Dir(f.url) + "/"
+		above := strings.LastIndex(folder, "=") + 1 // Those above a name=value are not of its making.
+		return folder[:above] + numericSteps().ReplaceAllStringFunc(folder[above:], func(steps string) string { return strings.Repeat("/", strings.Count(steps, "/")) })
 	}
 	byShape := map[identity]map[string]inputFile{}
 	var unnamed []int
