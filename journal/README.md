@@ -107,6 +107,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [who-is-late](who-is-late.md): estimates that make fewer needless copies, the price of the minute, and steady deaths.
 - [disturbed-rounds](disturbed-rounds.md): the coordinator tells the planner when faults have held a round up, and such a round decides nothing for good.
 - [the-end-of-a-round](the-end-of-a-round.md): a worker keeps the input and the second copies that a round has fetched, and why short lives still cost.
+- [rounds-that-run-on](rounds-that-run-on.md): a round may last three minutes if that finishes its step.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [passes-that-workers-outlast](passes-that-workers-outlast.md): while workers keep dying, a shuffle or a fill is given up and cut into small passes.
 - [spools](spools.md): a rank keeps all parts of a spool in one object for each seal, with a sum in every block and a small index for each part.

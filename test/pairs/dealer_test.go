@@ -66,7 +66,7 @@ func (d *wayward) Sealed(now time.Duration, s lockstep.Seal) (err error) {
 	}
 	if len(d.seals) == d.timeUp {
 		d.befell(timeUp)
-		d.origin -= schedule.RoundTime
+		d.origin -= schedule.LongestRound
 	}
 	for i := 0; i < len(news) && err == nil; i++ {
 		err = d.Dealer.Sealed(d.clock(now), news[i])

@@ -230,6 +230,7 @@ func TestARoundEndsByTheClockAndLosesNoSealedRow(t *testing.T) {
 	for _, life := range []time.Duration{0, 40 * time.Second} {
 		w := evenWorld(t, false)
 		w.tables[skew.Build], w.ranks, w.morsels, w.cost, w.life = nil, 2, 30, 5*time.Second, life
+		w.script = func(r *run) { r.dealer.Timeout = LongestRound } // so that it may not run on
 		r := w.newRun(w.plan()).finish()
 		r.take()
 		limit := RoundTime + 2*w.cost
@@ -243,10 +244,47 @@ func TestARoundEndsByTheClockAndLosesNoSealedRow(t *testing.T) {
 	}
 }
 
+func TestARoundRunsOnOnlyWhileThatMayFinishItsStep(t *testing.T) {
+	for name, c := range map[string]struct {
+		cost, firstLate, timeout, stuckAt time.Duration
+		laterRows                         int64
+		woundUp                           time.Duration // at the latest, or zero if it finishes
+	}{
+		"a step of 90 s":            {cost: 3 * time.Second},
+		"one of 165 s":              {cost: 5500 * time.Millisecond},
+		"a first seal after 70 s":   {cost: 3 * time.Second, firstLate: 67 * time.Second},
+		"one of five minutes":       {cost: 10 * time.Second, woundUp: 105 * time.Second},
+		"one of half an hour":       {cost: time.Minute, woundUp: 75 * time.Second},
+		"a tenth of a step":         {cost: 3 * time.Second, laterRows: 540, woundUp: 72 * time.Second},
+		"a timeout of four minutes": {cost: 3 * time.Second, timeout: 4 * time.Minute, woundUp: 80 * time.Second},
+		"a round that is stuck":     {cost: 2 * time.Second, stuckAt: 50 * time.Second, woundUp: 66 * time.Second},
+	} {
+		w := evenWorld(t, false)
+		w.tables[skew.Build], w.ranks, w.morsels, w.cost = nil, 2, 30, c.cost
+		w.script = func(r *run) {
+			for _, worker := range r.workers {
+				if r.now == 0 {
+					worker.lanes[0][0].left += c.firstLate
+				} else if r.now == c.stuckAt {
+					worker.lanes[0][0].left += time.Minute
+				}
+			}
+		}
+		work, shares := w.plan()
+		splits := &w.p.Tables[skew.Probe].Splits
+		*splits = append(*splits, split.Span{From: 60, To: 60 + c.laterRows})
+		r := w.newRun(work, shares)
+		r.dealer.Timeout = c.timeout
+		if d := r.finish().dealer; d.rows.areCovered() != (c.woundUp == 0) || c.woundUp > 0 && (d.ending < RoundTime || d.ending > c.woundUp) {
+			t.Errorf("%s: it was wound up after %v, and has %d rows", name, d.ending, d.rows.counted)
+		}
+	}
+}
+
 func TestARoundThatLeavesRowsAnywayDoesNotWaitForItsLastWorkers(t *testing.T) {
 	w := evenWorld(t, false)
 	w.tables[skew.Build], w.morsels, w.cost, w.p.Shape = nil, 10, 7*time.Second, Shape{NoDeciding: true}
-	w.script = once(RoundTime-time.Second, func(r *run) { r.slow(2, 10) })
+	w.script = once(RoundTime-time.Second, func(r *run) { r.slow(2, 10); r.dealer.Timeout = LongestRound })
 	if r := w.newRun(w.plan()).finish(); r.now > RoundTime+2*w.cost {
 		t.Errorf("it took %v", r.now)
 	}
