@@ -34,6 +34,11 @@ func Stat(ctx context.Context, s Store, key string) (*Object, error) {
 	return s3store.Stat(ctx, s, key)
 }
 
+// ListExcept returns the objects whose keys do not begin with a prefix. A bucket does not page through those, however many they are.
+func ListExcept(ctx context.Context, s Store, prefix string) ([]Object, error) {
+	return s3store.ListExcept(ctx, s, prefix)
+}
+
 // ReadParts is [Store.ReadAt] for the concatenation of parts, none of which is empty. A bucket gets one request. As soon as
 // a part is full it is set to nil in parts, never touched again, and passed to full, which must not block. For a part that
 // was read ahead, full gets the bytes where they lie, and must not change them. After an error, the next part may have been cut

@@ -123,9 +123,19 @@ type contents struct {
 	success manifest
 }
 
-func list(ctx context.Context, s store.Store) (c *contents, err error) {
+func list(ctx context.Context, s store.Store) (*contents, error) {
+	return listBy(ctx, s, func(ctx context.Context, s store.Store) ([]store.Object, error) { return s.List(ctx, "") })
+}
+
+// listOutput leaves out the working files, of which a large job has many more than it has files of output.
+// It names their folder without the slash, since a store that is built on directories would walk through that to find its end.
+func listOutput(ctx context.Context, s store.Store) ([]store.Object, error) {
+	return store.ListExcept(ctx, s, strings.TrimSuffix(joblog.WorkPrefix, "/"))
+}
+
+func listBy(ctx context.Context, s store.Store, lister func(context.Context, store.Store) ([]store.Object, error)) (c *contents, err error) {
 	c = &contents{store: s}
-	c.objects, err = s.List(ctx, "")
+	c.objects, err = lister(ctx, s)
 	if err != nil {
 		return nil, err
 	}

@@ -245,7 +245,7 @@ func isHidden(name string) bool { return strings.HasPrefix(name, "_") || strings
 // checkExact fails unless the location has the files that the log commits, and no others that are
 // visible. Another job may have begun in a directory below it that is no partition, and is let be.
 func (o *Owner) checkExact(ctx context.Context, log *joblog.History) error {
-	objects, err := o.Store.List(ctx, "")
+	objects, err := listOutput(ctx, o.Store)
 	if err != nil {
 		return err
 	}
@@ -408,7 +408,7 @@ func (o *Owner) removeDamagedSuccess(ctx context.Context, log *joblog.History, s
 // confirm takes _SUCCESS back if a file was lost or cut short, or the location emptied, just before it appeared. No store
 // can make it depend on them. If the output is whole, the job has succeeded whatever has become of its claim.
 func (o *Owner) confirm(ctx context.Context) error {
-	c, err := list(ctx, o.Store)
+	c, err := listBy(ctx, o.Store, listOutput)
 	if err != nil || !c.lacksFilesOf(o.Job) {
 		return nil //nolint:nilerr // _SUCCESS stands, and the last listing that was answered had every file
 	}

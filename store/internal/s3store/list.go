@@ -28,9 +28,11 @@ import (
 //
 // A stretch begins after a key that the store has returned, and ends only where the store's own pages reach the start of a later
 // one, or their end. So whatever the store's order is, and however bad the guesses at where to cut are, no key is missed.
+// Only unwanted keys are leapt over, and only in a store that sorts and has shown that it can start beyond them.
 type listing struct {
 	bucket    *Bucket
 	prefix    string
+	unwanted  string // begins keys that need not be listed, unless it is empty
 	stretches *errgroup.Group
 
 	mu      sync.Mutex
@@ -48,6 +50,8 @@ const (
 	guessTimeout                      = time.Second
 	// enoughStretches fill a link of 625 Mbit/s, if a page takes the store 150 ms.
 	enoughStretches = 32
+	// So many keys in order show that the store sorts them.
+	showsOrder = 100
 )
 
 func (b *Bucket) List(ctx context.Context, prefix string) ([]contract.Object, error) {
@@ -56,13 +60,27 @@ func (b *Bucket) List(ctx context.Context, prefix string) ([]contract.Object, er
 
 // ListWithTimes is List, and adds each object's time to touched, unless that is nil.
 func (b *Bucket) ListWithTimes(ctx context.Context, prefix string, touched map[string]time.Time) ([]contract.Object, error) {
+	return (&listing{bucket: b, prefix: prefix, touched: touched}).run(ctx)
+}
+
+// ListExcept implements store.ListExcept, which documents it.
+func ListExcept(ctx context.Context, s contract.Store, unwanted string) (objects []contract.Object, err error) {
+	if b, ok := s.(*Bucket); ok {
+		objects, err = (&listing{bucket: b, unwanted: b.under(unwanted)}).run(ctx)
+	} else {
+		objects, err = s.List(ctx, "")
+	}
+	return slices.DeleteFunc(objects, func(o contract.Object) bool { return strings.HasPrefix(o.Key, unwanted) }), err
+}
+
+func (l *listing) run(ctx context.Context) ([]contract.Object, error) {
 	stretches, following := errgroup.WithContext(ctx)
-	l := &listing{bucket: b, prefix: prefix, stretches: stretches, starts: map[string]bool{}, touched: touched}
+	l.stretches, l.starts = stretches, map[string]bool{}
 	l.begin(following, "", "")
 	listErr := stretches.Wait()
-	objects := slices.Concat(l.pages...)
-	mayBeFile := len(objects) == 0 && prefix == "" && b.root != ""
-	if listErr != nil && (!mayBeFile || touched == nil || !errors.Is(listErr, fs.ErrPermission)) { // A declared file needs no right to list.
+	b, objects := l.bucket, slices.Concat(l.pages...)
+	mayBeFile := len(objects) == 0 && l.prefix == "" && b.root != ""
+	if listErr != nil && (!mayBeFile || l.touched == nil || !errors.Is(listErr, fs.ErrPermission)) { // A declared file needs no right to list.
 		return nil, listErr
 	}
 	if mayBeFile {
@@ -156,6 +174,7 @@ func (b *Bucket) listPage(ctx context.Context, in *s3.ListObjectsV2Input, option
 func (l *listing) follow(ctx context.Context, start, until string) error {
 	var asked, lastKeys markers // A store may make up a new token for a page that it has sent before.
 	var empty drought
+	mayLeap := l.unwanted != ""
 	for in := l.after(start); ; {
 		page, err := requestPage(ctx, l.bucket, l.prefix, l.bucket.listPage, in, func(page *s3.ListObjectsV2Output) bool {
 			return asked.saysWhatFollows(page.IsTruncated, aws.ToString(page.NextContinuationToken)) &&
@@ -173,6 +192,12 @@ func (l *listing) follow(ctx context.Context, start, until string) error {
 		}
 		in.StartAfter, in.ContinuationToken = nil, page.NextContinuationToken
 		asked, lastKeys = append(asked, aws.ToString(in.ContinuationToken)), append(lastKeys, lastKey(page))
+		if beyond := l.unwanted + "~"; mayLeap && l.endsAmongUnwanted(page) {
+			if mayLeap = false; len(l.keysAfter(ctx, []string{beyond}, beyond, "")) > 0 {
+				in = l.after(beyond)
+				continue
+			}
+		}
 		if len(asked)%pagesBetweenCuts != 0 || start == "" && len(asked) < pagesBeforeCuts || len(page.Contents) == 0 || running >= enoughStretches {
 			continue
 		}
@@ -181,6 +206,12 @@ func (l *listing) follow(ctx context.Context, start, until string) error {
 			until = cut
 		}
 	}
+}
+
+// endsAmongUnwanted reports whether the pages that follow one have unwanted keys first, and then only later ones.
+func (l *listing) endsAmongUnwanted(page *s3.ListObjectsV2Output) bool {
+	return len(page.Contents) >= showsOrder && strings.HasPrefix(lastKey(page), l.unwanted) &&
+		slices.IsSortedFunc(page.Contents, func(a, b types.Object) int { return strings.Compare(aws.ToString(a.Key), aws.ToString(b.Key)) })
 }
 
 // take adds a page of the stretch that has some start, and reports whether that has ended, and how many have not.

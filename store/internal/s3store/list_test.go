@@ -68,12 +68,16 @@ func seekKey(keys []string, after string) int {
 	return sort.SearchStrings(keys, after)
 }
 
+func (s *pagedStore) bucket() *Bucket {
+	api := s3.New(s3.Options{Region: "here", BaseEndpoint: new("http://store"), RetryMaxAttempts: 1, Credentials: aws.AnonymousCredentials{}, HTTPClient: s})
+	return newBucket(request.NewClient(contract.Limits{Connections: 512}), api, "test", "")
+}
+
 // list returns how many requests a listing made one after another.
 func (s *pagedStore) list(t *testing.T) (inTurn int) {
 	synctest.Test(t, func(t *testing.T) {
-		api := s3.New(s3.Options{Region: "here", BaseEndpoint: new("http://store"), RetryMaxAttempts: 1, Credentials: aws.AnonymousCredentials{}, HTTPClient: s})
 		began := time.Now()
-		objects, err := newBucket(request.NewClient(contract.Limits{Connections: 512}), api, "test", "").List(t.Context(), "")
+		objects, err := s.bucket().List(t.Context(), "")
 		if err != nil || !slices.EqualFunc(objects, slices.Sorted(slices.Values(s.keys)), func(o contract.Object, key string) bool { return o.Key == key }) {
 			t.Errorf("it has %d of %d keys: %v", len(objects), len(s.keys), err)
 		}
@@ -126,6 +130,31 @@ func TestNoKeyIsMissedHoweverAStoreTakesAPlaceToStart(t *testing.T) {
 			{keys: shuffled, seek: func([]string, string) int { return 0 }},
 		} {
 			s.list(t)
+		}
+	}
+}
+
+func TestUnwantedKeysAreNotPagedThrough(t *testing.T) {
+	for _, before := range []int{0, 1, 12 * pageKeys} {
+		wanted := slices.Concat(keysBy(func(_ *rand.Rand, i int) string { return fmt.Sprint("A=", i) }, before), keysBy(namings["numbers"], 2*pageKeys))
+		keys := slices.Sorted(slices.Values(slices.Concat(wanted, keysBy(func(_ *rand.Rand, i int) string { return fmt.Sprint("_work/", i) }, 200*pageKeys))))
+		shuffled := slices.Clone(keys)
+		rand.New(rand.NewPCG(5, 6)).Shuffle(len(keys), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+		for i, s := range []*pagedStore{
+			{keys: keys, seek: seekKey},
+			{keys: keys, seek: func([]string, string) int { return 0 }},
+			{keys: keys, seek: func([]string, string) int { return -1 }},
+			{keys: shuffled, seek: seekKey},
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				objects, err := ListExcept(t.Context(), s.bucket(), "_work")
+				if err != nil || !slices.EqualFunc(objects, wanted, func(o contract.Object, key string) bool { return o.Key == key }) {
+					t.Errorf("store %d: it has %d of %d keys: %v", i, len(objects), len(wanted), err)
+				}
+			})
+			if most := int64(2*len(wanted)/pageKeys + 8); i == 0 && s.pages.Load() > most {
+				t.Errorf("%d keys took %d pages, and should take at most %d", len(wanted), s.pages.Load(), most)
+			}
 		}
 	}
 }
