@@ -28,8 +28,9 @@ def test_they_are_the_oldest_that_are_accepted():
     "tests",
     [
         "Delta and (retry_is or own_commit or two_equal or after_the_loading or other_partitions) or deltalake_does_not",
-        # The oldest pyiceberg may only append.
-        "Iceberg and not (overwrite or callers_own or from_itself or have_moved) and (retry_is or own_commit or two_equal)",
+        # The oldest pyiceberg may only append. It keeps the snapshots to expire in its class, so a process can clear one history.
+        "Iceberg and not (overwrite or callers_own or from_itself or have_moved or cleared) "
+        "and (retry_is or own_commit or two_equal)",
     ],
     ids=["deltalake", "pyiceberg"],
 )
