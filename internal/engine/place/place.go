@@ -5,6 +5,7 @@ package place
 import (
 	"iter"
 	"slices"
+	"sort"
 
 	"lockstep/internal/engine/split"
 )
@@ -22,6 +23,32 @@ type Servers struct {
 	Buckets, Ranks int
 	// Away has, in order, the ranks that are asked only after all others.
 	Away []int
+	// Starts, unless it is nil, has the first bucket of each rank, and then Buckets. Otherwise all ranks get as many.
+	Starts []int
+}
+
+// Starts returns those of Servers whose ranks get buckets in proportion to their portions, or nil if there are none.
+func Starts(portions []byte, buckets int) []int {
+	if len(portions) == 0 {
+		return nil
+	}
+	starts := make([]int, len(portions)+1)
+	for rank, portion := range portions {
+		starts[rank+1] = starts[rank] + int(portion)
+	}
+	all := starts[len(portions)]
+	for rank := range starts {
+		starts[rank] = (starts[rank]*buckets + all/2) / all
+	}
+	return starts
+}
+
+// Start returns the first bucket for which a rank comes first if nobody is away.
+func (s Servers) Start(rank int) int {
+	if s.Starts != nil {
+		return s.Starts[rank]
+	}
+	return (rank*s.Buckets + s.Ranks - 1) / s.Ranks
 }
 
 // Owner returns the rank that is asked first for a bucket.
@@ -92,10 +119,13 @@ func (s Servers) Of(bucket int) iter.Seq[int] {
 func (s Servers) order(bucket int) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		first, others := bucket*s.Ranks/s.Buckets, s.Ranks-1
+		if s.Starts != nil {
+			first = sort.SearchInts(s.Starts, bucket+1) - 1
+		}
 		if !yield(first) || others == 0 {
 			return
 		}
-		from, to := (first*s.Buckets+others)/s.Ranks, ((first+1)*s.Buckets+others)/s.Ranks
+		from, to := s.Start(first), s.Start(first+1)
 		second := (2*(bucket-from) + 1) * others / (2 * (to - from)) // the middle of this bucket's part of the others
 		stride := 1 + BucketOf(uint64(1+bucket-from)*0x9e3779b97f4a7c15, others)
 		for !coprime(stride, others) {

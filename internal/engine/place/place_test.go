@@ -17,7 +17,7 @@ func whole(s Servers, rank int) split.BucketSpan {
 	return split.BucketSpan{From: owned[0].From, To: owned[len(owned)-1].To}
 }
 
-var shapes = []Servers{{1, 1, nil}, {16, 1, nil}, {32, 2, nil}, {3, 8, nil}, {256, 16, nil}, {256, 11, nil}, {256, 300, nil}, {1600, 70, nil}, {1600, 100, nil}}
+var shapes = []Servers{{1, 1, nil, nil}, {16, 1, nil, nil}, {32, 2, nil, nil}, {3, 8, nil, nil}, {256, 16, nil, nil}, {256, 11, nil, nil}, {256, 300, nil, nil}, {1600, 70, nil, nil}, {1600, 100, nil, nil}}
 
 func TestBucketsAreRangesOfHashes(t *testing.T) {
 	if first, middle, last := BucketOf(0, 16000), BucketOf(1<<63, 16000), BucketOf(math.MaxUint64, 16000); first != 0 || middle != 8000 || last != 15999 {

@@ -12,8 +12,9 @@ import (
 type Result struct {
 	// Left is why the rank's worker has not done all of its share, if it knows.
 	Left Reason `json:",omitempty"`
-	// Slow and Lasting are as in its last Orders.
+	// Slow, Portion and Lasting are as in its last Orders.
 	Slow    bool          `json:",omitempty"`
+	Portion byte          `json:",omitempty"`
 	Lasting time.Duration `json:",omitempty"`
 	// Finished says that it has written the file of a Finishing.
 	Finished bool `json:",omitempty"`

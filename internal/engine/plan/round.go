@@ -27,6 +27,8 @@ type Task struct {
 	// Away are the ranks that are given nothing, because they have no worker. The morsels of a Filling
 	// that is done again, or of a Reflagging, stay in their shares all the same, since their second makers may have kept those.
 	Away Ranges `json:",omitempty"`
+	// Portions, unless it is nil, says by rank how large a part of the buckets it comes first for. Otherwise those are equal.
+	Portions []byte `json:",omitempty"`
 	// Work is in an order in which each needs only those before it. A Share's Morsels are in the same order.
 	Work []Work
 	// Undecided has, by set, the buckets whose match flags are still needed.

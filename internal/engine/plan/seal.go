@@ -87,6 +87,8 @@ type Orders struct {
 	Stop bool `json:",omitempty"`
 	// Slow comes with Stop, and says that the next round should do without the rank, for its link. The worker puts it in its Result.
 	Slow bool `json:",omitempty"`
+	// Portion, unless it is zero, comes and goes as Slow does. It says that links differ, and how much of a full share the rank should get.
+	Portion byte `json:",omitempty"`
 	// Lasting, unless it is zero, comes with Stop. It says that workers have lasted only so long on average, which is too short for the round's pass.
 	Lasting time.Duration `json:",omitempty"`
 	// Hasty says that workers keep dying, so that each morsel is worth a seal, even if that ends a file.

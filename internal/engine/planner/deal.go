@@ -26,6 +26,8 @@ func Deal(s *lockstep.Saved) (lockstep.Dealer, error) {
 	}
 	terms := schedule.Terms{
 		Life: s.Lifetime, Timeout: s.RoundTimeout, Takes: duration(p.Modelled), Slow: j.Setting.Slow, HasSurplus: p.Pace.HasSurplus,
+		Least:   p.leastRanks(),
+		TakesAt: p.takesAt(),
 		IsRigid: p.Sides[skew.Probe].beginsInSequential,
 		Divide:  p.Sides[skew.Probe].divide,
 		Pieces: func(morsel split.Span) []plan.Piece {
@@ -36,6 +38,23 @@ func Deal(s *lockstep.Saved) (lockstep.Dealer, error) {
 		terms.MaxRows = max(most-j.Setting.Output.Written-p.Progress.Written, 1)
 	}
 	return DealerOf(&p.Progress, terms), nil
+}
+
+// takesAt returns a schedule.Terms' TakesAt. The cost function is about the busiest rank, and that about the mean one.
+func (p *step) takesAt() func(rate float64) time.Duration {
+	w := work{plan: p.Plan, phase: p.Phase}
+	for side, slices := range p.Progress.Planned.Slices {
+		for _, s := range slices {
+			w.rows[side] += float64(s.Rows()) / float64(p.Progress.Ranks)
+		}
+	}
+	w.waves, _ = p.Progress.Planned.Waves()
+	w.waves = max(w.waves, 1)
+	phases, at := p.cost(w), *p.saved
+	return func(rate float64) time.Duration {
+		at.LinkRate, at.LinkBurst = int64(rate), 0
+		return at.Takes(phases...)
+	}
 }
 
 func (p *step) hasDealer() bool {

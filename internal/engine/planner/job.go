@@ -104,6 +104,8 @@ type setting struct {
 	Bulky bool
 	// Slow are the ranks that the last round's dealer would have the next do without.
 	Slow plan.Ranges `json:",omitempty"`
+	// Portions are those that it would have the next give, by rank, or nil for equal ones. A rank that has reported none has zero.
+	Portions []byte `json:",omitempty"`
 
 	saved *lockstep.Saved
 	// realMemory is the workers', where saved has their cap.

@@ -12,7 +12,7 @@ import (
 
 // attend settles which ranks the next round has, and their splits.
 func (p *step) attend() {
-	a, buckets := schedule.Attendance{Ranks: p.saved.Ranks, Least: p.leastRanks(), Buckets: p.FewBuckets}, p.Progress.Set.Buckets
+	a, buckets := schedule.Attendance{Ranks: p.saved.Ranks, Least: p.leastRanks(), Buckets: p.FewBuckets, Portions: p.job.Portions}, p.Progress.Set.Buckets
 	for _, rank := range p.saved.Absent {
 		a.Absent.Add(int(rank))
 	}

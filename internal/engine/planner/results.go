@@ -86,11 +86,14 @@ func (p *step) noteSlow(results []plan.Result) {
 	if !p.hasDealer() {
 		return
 	}
-	p.job.Slow = nil
+	p.job.Slow, p.job.Portions = nil, make([]byte, len(results))
 	for rank, r := range results {
-		if r.Slow {
+		if p.job.Portions[rank] = r.Portion; r.Slow {
 			p.job.Slow.Add(rank)
 		}
+	}
+	if slices.Max(p.job.Portions) == 0 {
+		p.job.Portions = nil
 	}
 }
 
@@ -113,7 +116,7 @@ func (p *step) takeOverflow(o plan.Overflow) taken {
 	switch b := p.budget(); {
 	case need <= b.Room(p.saved.Memory) && (need > b.BuildRoom(p.saved.Memory) || p.saved.Memory > o.Memory):
 		p.Outgrown = need // The BuildRoom grows by over a third of the Room or to all of it, so this happens twice at most.
-	case len(p.Progress.Away) > 0 && need/p.Fullest/float64(p.saved.Ranks) <= b.Room(p.saved.Memory):
+	case len(p.Progress.Away)+len(p.Progress.Portions) > 0 && need/p.Fullest/float64(p.saved.Ranks) <= b.Room(p.saved.Memory):
 		p.NeedsAll = true
 	case p.spreadHeavyKeys(o):
 		return taken{anew: true}

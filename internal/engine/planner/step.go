@@ -245,7 +245,7 @@ func (p *step) planRound(round *lockstep.Plan) (err error) {
 	if p.Phase != finishing {
 		p.Phase = p.nextPhase()
 	}
-	task := plan.Task{Epoch: p.Progress.Epoch, Away: p.Progress.Away, Position: p.Position, Capped: p.job.isCapped(), MaxRows: cmp.Or(p.saved.MaxRows, p.job.MaxRows)}
+	task := plan.Task{Epoch: p.Progress.Epoch, Away: p.Progress.Away, Portions: p.Progress.Portions, Position: p.Position, Capped: p.job.isCapped(), MaxRows: cmp.Or(p.saved.MaxRows, p.job.MaxRows)}
 	var shares []plan.Share
 	switch p.Phase {
 	case undoing:

@@ -10,112 +10,234 @@ import (
 )
 
 // Every wave waits for every owner, so a slow link holds up all ranks even if others write its rows. Askers pass over a few
-// such owners by themselves, since most answer sooner. If many are slow, the round is ended, and the next has them Away.
-// See journal/slow-links.md.
+// such owners by themselves, since most answer sooner. If many links are too slow for their shares, the round is ended.
+// The next gives each rank a portion that fits its link, and has the slowest Away. See journal/unequal-links.md.
 
 const (
 	// A link is slow if it has under slowRate of the best.
 	slowRate = 0.25
-	// An owner's keys and answers take ownersPart of the time that its link would need for all of its share.
-	ownersPart = 0.7
 	// Askers pass over one owner in passedOver at little cost.
 	passedOver = 5
-	// regrouping is what it takes to end a round and to load the buckets anew.
+	// Dealing makes up for some of the time by which links are too slow, and leaves undealt of it.
+	undealt = 0.8
+	// regrouping is what it takes to end a round and to open the next.
 	regrouping = 1500 * time.Millisecond
 )
+
+// A link is what a worker has reported of its own.
+type link struct {
+	// rate is the last Rate that it had. It has been busy and slow for slowFor, since it last was any better.
+	rate    float64
+	slowFor time.Duration
+	// readings are its rates in the last steadyFor of the time for which it was busy. busyFor is that time, less as much as it has since been idle.
+	readings      []reading
+	used, busyFor time.Duration
+	// gaugedAt is when it had its first.
+	gaugedAt time.Duration
+}
+
+// A reading held until its link had been busy for some time.
+type reading struct {
+	rate  float64
+	until time.Duration
+}
+
+func (l *link) note(isBusy bool, now, passed, steadyFor time.Duration) {
+	if l.rate == 0 {
+		return
+	}
+	if l.gaugedAt = cmp.Or(l.gaugedAt, now); isBusy {
+		l.used, l.busyFor = l.used+passed, min(l.busyFor+passed, 2*steadyFor)
+	} else { // A link that is mostly idle holds nothing up.
+		l.busyFor = max(l.busyFor-passed, 0)
+	}
+	l.readings = slices.DeleteFunc(l.readings, func(r reading) bool { return r.rate == l.rate || r.until < l.used-steadyFor })
+	l.readings = append(l.readings, reading{l.rate, l.used})
+}
+
+// A speed is how many mean shares of the round a worker could do in a second, by its lowest reading, the middle one and the highest.
+// Where all share a bottleneck those are far apart, and a link is given the benefit of the doubt.
+type speed struct {
+	*worker
+	low, usual, high float64
+}
+
+func (d *Dealer) speedOf(w *worker) speed {
+	if len(w.readings) == 0 {
+		return speed{worker: w}
+	}
+	sorted := slices.SortedFunc(slices.Values(w.readings), func(a, b reading) int { return cmp.Compare(a.rate, b.rate) })
+	at := func(i int) float64 { return 1 / max(d.TakesAt(sorted[i].rate), time.Millisecond).Seconds() }
+	return speed{w, at(0), at((len(sorted) - 1) / 2), at(len(sorted) - 1)}
+}
 
 // links is what the Dealer makes of the workers' rates.
 type links struct {
 	at time.Duration
-	// spared has the ranks without which a round would be much sooner. They have been slow for some time, and were at work for some before.
-	spared          plan.Ranges
-	slowFor, before time.Duration
-	// waits says that most others have idle links. Where all share a bottleneck, those who get more of it are busy too.
-	waits bool
-	// recovered counts the ranks that the round does without, although their links are now about as good as any.
-	recovered int
-	// A round takes so many times as long as on the best links, with those ranks and without them.
+	// spared and portions are what the next round should have: as an Attendance's Absent and Portions.
+	spared   plan.Ranges
+	portions []byte
+	// The round takes so many seconds with its own portions, and with those. Both are zero unless those are clearly better.
 	with, without float64
+	// The links have been known to be too slow for slowFor, and to be sound for some time before. For the rest, which is lost, they were slow or not gauged.
+	slowFor, before, lost time.Duration
+	// waits says that most links that could carry more are idle. Where all share a bottleneck, those who get more of it are busy too.
+	waits bool
 }
 
 // steadyFor is how long a link must be slow. Where all share a bottleneck, any may have a slow connection for a while.
 func (d *Dealer) steadyFor() time.Duration {
 	const least, most = 400 * time.Millisecond, 5 * time.Second // The first has a second heartbeat.
-	return min(max(d.Takes/5, least), most)
+	return min(max(d.Takes/8, least), most)
 }
 
 func (d *Dealer) isSlow(w *worker) bool { return w.slowFor >= d.steadyFor() }
 
 func (d *Dealer) reviewLinks() {
+	if d.regroups {
+		return
+	}
 	live := slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool { return !w.isLive() })
-	slices.SortFunc(live, func(a, b *worker) int { return cmp.Compare(b.rate, a.rate) })
-	l, passed := &d.links, d.now-d.links.at
-	*l = links{at: d.now, without: math.Inf(1)}
-	var slow []*worker
+	last, passed, best := d.links, d.now-d.links.at, 0.0
 	for _, w := range live {
-		if w.rate == 0 || w.rate >= slowRate*live[0].rate {
+		best = max(best, w.rate)
+	}
+	var speeds []speed
+	for _, w := range live {
+		if w.rate >= slowRate*best || w.rate == 0 && !d.Slow.Has(w.rank) {
 			w.slowFor = 0
 		} else if w.Busy {
 			w.slowFor += passed
-		} else if !d.regroups && !d.Slow.Has(w.rank) { // A link that is mostly idle holds nothing up.
+		} else if !d.Slow.Has(w.rank) {
 			w.slowFor = max(w.slowFor-passed, 0)
 		}
-		if d.isSlow(w) {
-			slow = append(slow, w)
-		} else if d.Slow.Has(w.rank) && 2*w.rate > live[0].rate {
-			l.recovered++
-		}
+		w.note(w.Busy, d.now, passed, d.steadyFor())
+		speeds = append(speeds, d.speedOf(w))
 	}
-	if len(slow) <= len(live)/passedOver {
+	d.links = links{at: d.now, spared: d.Slow, portions: d.progress.Portions, slowFor: max(last.slowFor-passed, 0)}
+	if best == 0 {
 		return
 	}
-	// The fastest so many would have all rows, and the last of them an even part of the keys. A slow link takes longer to gauge than a sound one.
-	all, best, sum, kept := float64(len(live)), live[0].rate, 0.0, 0
-	for i, w := range live {
-		sum += w.rate
-		if takes := all * best * max(1/sum, ownersPart/float64(i+1)/w.rate); takes < l.without {
-			l.without, kept = takes, i+1
+	slices.SortFunc(speeds, func(a, b speed) int { return cmp.Compare(b.usual, a.usual) })
+	spared, portions := d.fit(speeds)
+	present := slices.Collect(plan.Below(len(d.workers)).Without(spared).All)
+	next := relative(len(d.workers), spared, allot(portions, present, d.Least))
+	with, pacer := d.slowest(speeds, func(s speed) float64 {
+		if s.busyFor < d.steadyFor() {
+			return 0
+		}
+		return s.portion / s.high
+	})
+	without := takesWith(speeds, next)
+	l := &d.links
+	if d.rows.at >= 0 {
+		with = without + undealt*(with-without)
+	}
+	if isClearlyLess(without, with) {
+		l.spared, l.portions, l.with, l.without = spared, portions, with, without
+		l.slowFor = max(last.slowFor+passed, d.steadyFor())
+		l.before, l.waits = max(d.now-l.slowFor-pacer.gaugedAt, 0), mostWait(speeds, next)
+		l.lost = d.now - pacer.came - l.before
+	} else if slices.ContainsFunc(speeds, func(s speed) bool { return d.Slow.Has(s.rank) && portions[s.rank] == fullPortion }) {
+		l.spared, l.portions = spared, portions // They have recovered.
+	}
+}
+
+// slowest returns the seconds for its share of the slowest rank that is not passed over, among those that take any.
+func (d *Dealer) slowest(speeds []speed, takes func(speed) float64) (float64, *worker) {
+	type timed struct {
+		*worker
+		takes float64
+	}
+	all := make([]timed, len(speeds))
+	for i, s := range speeds {
+		all[i] = timed{s.worker, takes(s)}
+	}
+	slices.SortFunc(all, func(a, b timed) int { return cmp.Compare(b.takes, a.takes) })
+	pacer := all[min((len(d.workers)-d.progress.Away.Len())/passedOver, len(all)-1)]
+	return pacer.takes, pacer.worker
+}
+
+// takesWith returns the seconds that the round would take with some portions, whose errors dealing can make up for.
+func takesWith(speeds []speed, portions []float64) float64 {
+	var takes mean
+	for _, s := range speeds {
+		if s.low > 0 {
+			takes.add(portions[s.rank]/s.low, portions[s.rank])
 		}
 	}
-	pacer := slow[len(slow)-1-len(live)/passedOver]
-	l.slowFor, l.before = pacer.slowFor, max(d.now-pacer.slowFor-pacer.came, 0)
-	if l.with = ownersPart * best / pacer.rate; isClearlyLess(l.without, l.with) {
-		for _, w := range live[kept:] {
-			l.spared = append(l.spared, plan.Range{From: w.rank, To: w.rank + 1})
-		}
-		l.spared = plan.Ranges(nil).Union(l.spared)
-		l.waits = 3*len(slices.DeleteFunc(live[:kept], func(w *worker) bool { return w.Busy })) >= 2*kept
+	return takes.get()
+}
+
+// fit returns the portions that suit some speeds, which are in falling order, and the ranks that are not worth one.
+func (d *Dealer) fit(speeds []speed) (spared plan.Ranges, portions []byte) {
+	const (
+		// A link that has alike of a good one's speed is as good. A slower one gets that part of its due, since it also queues for longer.
+		alike = 0.85
+		// A rank is worth no portion if its link is so many times slower, or if it has under half and all such could do only so small a part.
+		hopeless, negligible = 12, 1.0 / 12
+	)
+	all, good, rest := 0.0, 0.0, 0.0
+	for _, s := range speeds {
+		all += s.usual
 	}
+	for _, s := range speeds { // A few lucky ones do not set the measure.
+		if good, rest = s.usual, rest+s.usual; rest >= all/4 {
+			break
+		}
+	}
+	portions, rest = make([]byte, len(d.workers)), 0
+	for _, s := range speeds {
+		if s.high < good/2 {
+			rest += s.usual
+		}
+	}
+	for i, s := range speeds {
+		switch {
+		case i >= d.Least && (s.usual < good/hopeless || s.high < good/2 && rest <= negligible*all):
+			spared = append(spared, plan.Range{From: s.rank, To: s.rank + 1}) // A slow link takes longest to gauge, so one without a rate is too.
+		case s.high >= alike*good:
+			portions[s.rank] = fullPortion
+		default:
+			portions[s.rank] = byte(math.Ceil(alike * fullPortion * s.usual / good))
+		}
+	}
+	return plan.Ranges(nil).Union(spared), portions
+}
+
+// mostWait reports whether most of what would be moved would go to ranks with idle links.
+func mostWait(speeds []speed, next []float64) bool {
+	var idle, all float64
+	for _, s := range speeds {
+		more := max(next[s.rank]-s.portion, 0)
+		if all += more; !s.Busy || s.portion == 0 {
+			idle += more
+		}
+	}
+	return 3*idle >= 2*all
 }
 
 // shouldRegroup reports whether the rest of the round would be done sooner by another.
 func (d *Dealer) shouldRegroup() bool {
-	l, again := &d.links, d.Takes.Seconds()
-	switch {
-	case d.isPatient():
-		return false
-	case len(d.Slow) > 0: // It spares no more, but may want them back: they have recovered, or the others have proved no better.
-		return l.recovered >= len(d.workers)-d.progress.Away.Len() && 2*d.rows.counted <= d.rows.rows && max(d.Takes, d.now) > 4*regrouping
-	case !l.waits:
+	l := &d.links
+	if d.isPatient() || !l.waits || d.progress.Stalled > 0 && d.rows.counted == 0 && len(d.Slow)+len(d.progress.Portions) > 0 {
 		return false
 	}
-	before := l.before.Seconds()
-	if d.rows.counted == 0 && before > again+regrouping.Seconds() { // It was overdue anyway, so the sound links are not what sets its pace.
+	if d.rows.counted > 0 { // What the slow ones have begun is lost, and the others wait for a first wave again.
+		left := 1 - float64(d.rows.counted)/float64(d.rows.rows)
+		return left*l.without+(regrouping+d.rows.sealTime()).Seconds() < left*l.with-min(l.lost, d.rows.sealTime()).Seconds()
+	}
+	if l.before > d.Takes+regrouping { // It was overdue anyway, so the links are not what sets its pace.
 		return false
 	}
-	left := max(again-before, again/4)
-	if d.rows.counted > 0 {
-		again *= 1 - float64(d.rows.counted)/float64(d.rows.rows)
-		left = again
-	}
-	return again*l.without+regrouping.Seconds() < left*l.with-l.slowFor.Seconds() // What they have done meanwhile may not be sealed yet.
+	return l.without+regrouping.Seconds() < max(1-l.before.Seconds()/d.Takes.Seconds(), 0.25)*l.with-l.lost.Seconds()
 }
 
 // canRegroup reports whether the sound workers have sealed what they had written, and the owners have saved the flags for that.
 func (d *Dealer) canRegroup() bool {
 	waited := d.now - d.ending - d.latency
 	return waited > 3*longWait || !slices.ContainsFunc(d.workers, func(w *worker) bool {
-		writes := len(w.tasks) > 0 && !d.links.spared.Has(w.rank)
+		writes := len(w.tasks) > 0 && d.links.portions[w.rank] == fullPortion
 		return w.isLive() && (writes || d.rows.counted > 0 && waited < longWait && len(d.buckets.lots[w.rank].unsettled) > 0)
 	})
 }

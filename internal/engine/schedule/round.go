@@ -217,9 +217,13 @@ func (p *Progress) Resize(pass *Pass, z plan.Sizes) {
 // cut takes the round's slices of a table, and returns their morsels.
 func (d *drafter) cut(side skew.Side) (morsels []Morsel) {
 	d.Planned.Slices[side] = d.Tables[side].slices(d.Parts, side == skew.Build)
+	starts := place.Starts(d.Portions, d.Set.Buckets)
 	for share, slice := range d.Planned.Slices[side] {
 		// Rows that may go anywhere stay in the partition of which the rank has the most.
 		stay := (2*(share%d.Ranks) + 1) * d.Set.Buckets / place.Cut / (2 * d.Ranks)
+		if starts != nil {
+			stay = min((starts[share%d.Ranks]+starts[share%d.Ranks+1])/2, d.Set.Buckets-1) / place.Cut
+		}
 		for _, span := range d.Morsels(side, slice) {
 			if span.Rows() > 0 {
 				morsels = append(morsels, Morsel{Span: span, Maker: share, Stay: stay})

@@ -4,7 +4,7 @@
 // Nothing that has counted belongs to a rank, so any ranks may be there for the next round, and any number of them.
 // Whatever no seal covers is planned again. A round is these calls:
 //
-//	Attend   who is there, and so who has which rows      schedule.go, table.go
+//	Attend   who is there, and so who has which rows      schedule.go, table.go, portions.go
 //	Plan     the round's work and shares                  round.go
 //	Dealer   who takes over what while it runs, and when it ends   dealer.go, rows.go, buckets.go, links.go
 //	Take     which seals count, and whether they add up   cover.go, take.go, set.go, gap.go, contents.go
@@ -23,9 +23,10 @@ import (
 // Progress is how far a step has got in which one table fills a set, and another's rows are looked up in that. Either may have no rows.
 // The zero value has done nothing. It is plain data, and travels in each round's plan.
 type Progress struct {
-	// Epoch, Ranks and Away are as in plan.Task, for the round that was last attended.
+	// Epoch, Ranks, Away and Portions are as in plan.Task, for the round that was last attended.
 	Epoch, Ranks int
 	Away         plan.Ranges
+	Portions     []byte `json:",omitempty"`
 
 	Shape  Shape
 	Tables [2]Table // by skew.Side
@@ -63,6 +64,8 @@ type Attendance struct {
 	Least int
 	// Buckets, if not zero, is how many a set that is not begun gets. Otherwise it gets a partition for each rank.
 	Buckets int
+	// Portions are those that the ranks' links call for, or nil. Zero means that a rank's is not known.
+	Portions []byte
 }
 
 // Attend settles who is Away in the next round, and gives the others splits of both tables. It may be called again before Plan.
@@ -79,14 +82,20 @@ func (p *Progress) Attend(a Attendance, sources [2]Source) {
 		}
 	}
 	present := slices.Collect(plan.Below(p.Ranks).Without(p.Away).All)
+	if p.Portions = nil; len(a.Portions) == p.Ranks {
+		p.Portions = allot(a.Portions, present, a.Least)
+	}
 	for side := range p.Tables {
-		p.Tables[side].source = sources[side]
-		p.Tables[side].attend(p.Ranks, present)
+		if p.Tables[side].source = sources[side]; p.Portions == nil {
+			p.Tables[side].attend(p.Ranks, present)
+		} else {
+			p.Tables[side].apportion(p.Portions)
+		}
 	}
 }
 
 func (p *Progress) servers(s *Set) place.Servers {
-	return place.Servers{Buckets: s.Buckets, Ranks: p.Ranks, Away: slices.Collect(p.Away.All)}
+	return place.Servers{Buckets: s.Buckets, Ranks: p.Ranks, Away: slices.Collect(p.Away.All), Starts: place.Starts(p.Portions, s.Buckets)}
 }
 
 // served returns the buckets of a set that each rank is given.
@@ -101,7 +110,7 @@ func (p *Progress) served(s *Set) []plan.Ranges {
 // Fullest returns the largest part of the set's buckets that one rank is given.
 func (p *Progress) Fullest() float64 {
 	most := (p.Set.Buckets + p.Ranks - 1) / p.Ranks
-	if len(p.Away) > 0 {
+	if len(p.Away)+len(p.Portions) > 0 {
 		for _, buckets := range p.served(&p.Set) {
 			most = max(most, buckets.Len())
 		}

@@ -42,6 +42,7 @@ type world struct {
 	// gauged says that workers' links are known to be as slow as they are. The last round has spared some.
 	gauged, allBusy bool
 	spared          plan.Ranges
+	portions        []byte
 	// took and deals are of all rounds so far.
 	took  time.Duration
 	deals int
@@ -97,7 +98,7 @@ func (w *world) plan() ([]plan.Work, []plan.Share) {
 	if w.rareFault() {
 		w.ranks = 1 + w.IntN(9)
 	}
-	a := Attendance{Ranks: w.ranks, Least: w.IntN(w.ranks + 1)}
+	a := Attendance{Ranks: w.ranks, Least: w.IntN(w.ranks + 1), Portions: w.portions}
 	for rank := range w.ranks {
 		if w.fault() {
 			a.Absent.Add(rank)

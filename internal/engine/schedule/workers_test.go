@@ -74,11 +74,13 @@ func (w *world) newRun(work []plan.Work, shares []plan.Share) *run {
 
 // takeOver begins a dealer, which has only the seals of the living.
 func (r *run) takeOver() {
+	takes := r.cost * time.Duration(r.tables[skew.Probe].all().Rows()) / time.Duration(r.ranks)
 	r.dealerAt, r.dealer = r.now, NewDealer(r.p, Terms{
 		FirstID: r.Uint64() >> 12,
 		Life:    r.life,
-		Takes:   r.cost * time.Duration(r.tables[skew.Probe].all().Rows()) / time.Duration(r.ranks),
+		Takes:   takes,
 		Slow:    r.spared,
+		TakesAt: func(rate float64) time.Duration { return time.Duration(float64(takes) * 1e6 / rate) },
 		Divide:  func(s split.Span, n int) []split.Span { return r.tables[skew.Probe].Offsets().Divide(s, n, 0) },
 		Pieces:  func(split.Span) []plan.Piece { return nil },
 	})
@@ -460,8 +462,11 @@ func (r *run) take() Taken {
 		r.effects[kept]()
 		r.written += r.seals[kept].Written
 	}
-	r.spared = nil
+	r.spared, r.portions = nil, make([]byte, r.ranks)
 	for rank, w := range r.workers {
+		if w != nil {
+			r.portions[rank] = w.orders.Portion
+		}
 		if w != nil && w.orders.Slow {
 			r.spared.Add(rank)
 		}

@@ -106,6 +106,12 @@ func (o *Offsets) Head(s Span, n int) Span {
 	return s
 }
 
+// Front returns about so many bytes from the beginning of s.
+func (o *Offsets) Front(s Span, bytes float64) Span {
+	s.To = o.cut(s, bytes, bytes*Slack)
+	return s
+}
+
 // Divide cuts s into n spans of about equal bytes, some of which may be empty. A cut
 // moves by up to slack times that size to reach the edge of a row group.
 func (o *Offsets) Divide(s Span, n int, slack float64) []Span {
