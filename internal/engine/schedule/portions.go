@@ -51,17 +51,29 @@ func relative(ranks int, away plan.Ranges, portions []byte) []float64 {
 	return times
 }
 
+func sumOf(portions []byte) (sum int) {
+	for _, portion := range portions {
+		sum += int(portion)
+	}
+	return sum
+}
+
 // apportion is attend for unequal portions.
 func (t *Table) apportion(portions []byte) {
-	all := 0
-	for _, portion := range portions {
-		all += int(portion)
-	}
-	if t.Rounds > 0 && t.Done() > 0 || t.Open != nil {
-		t.Splits = t.refit(portions, all)
+	if t.Done() > 0 || t.Open != nil {
+		t.Splits = t.refit(portions)
 		return
 	}
-	units := t.source.Splits(all)
+	// A few rows of a row group can cost a slow link as much as all.
+	rows, all, largest := t.source.Offsets(), sumOf(portions), slices.Max(portions)
+	lastGroup, _ := rows.Group(rows.All().To - 1)
+	portions = slices.Clone(portions)
+	for rank, portion := range portions {
+		if 2*int(portion)*(lastGroup+1) < all && portion < largest/2 {
+			portions[rank] = 0
+		}
+	}
+	units := t.source.Splits(sumOf(portions))
 	t.Splits = make([]split.Span, len(portions))
 	for rank, portion := range portions {
 		if rows := plan.RangesOf(units[:portion]...); len(rows) > 0 {
@@ -72,10 +84,10 @@ func (t *Table) apportion(portions []byte) {
 }
 
 // refit gives each rank its part of the remaining rows, as far as one span has that. The largest portions go first, and take from the largest spans.
-func (t *Table) refit(portions []byte, all int) []split.Span {
+func (t *Table) refit(portions []byte) []split.Span {
 	// A span that is within this factor of what a rank is due is about right.
 	const near = 1.125
-	rows, spans, bytes := t.source.Offsets(), plan.RangesOf(t.Splits...).Spans(), 0.0
+	rows, spans, bytes, all := t.source.Offsets(), plan.RangesOf(t.Splits...).Spans(), 0.0, sumOf(portions)
 	for _, s := range spans {
 		bytes += rows.Bytes(s)
 	}
