@@ -21,7 +21,7 @@ type Seal struct {
 	Morsels []Morsel `json:",omitempty"`
 	// Heard goes with match flags that were saved, and with a Deciding.
 	Heard Heard `json:",omitzero"`
-	// Deal is the ID of the one that is Dropped.
+	// Deal is the ID of the one that is Encoded or Dropped.
 	Deal uint64 `json:",omitempty"`
 	// Latency is the worker's lockstep.Round.Latency.
 	Latency time.Duration `json:",omitempty"`
@@ -39,6 +39,8 @@ const (
 	Flagged Saying = "flagged"
 	// Weighed says that a morsel gives many more rows than it has.
 	Weighed Saying = "weighed"
+	// Encoded says that only uploads are left of the worker's own rows, or of its deals up to a Deal, so that it could begin more. It has no Work.
+	Encoded Saying = "encoded"
 	// Dropped says that the worker has let go of a Deal, or of the rest of its own rows if that is zero. Like the next two, it has no Work.
 	Dropped Saying = "dropped"
 	// Refused says that it has had no room for some work, or no answer. The planner must see its Result before that is tried again.

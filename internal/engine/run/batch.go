@@ -143,6 +143,9 @@ func (b *batch) run() error {
 			b.say(plan.Seal{Says: plan.Dropped, Deal: t.ID})
 		}
 	}
+	if b.next > 0 && err == nil {
+		b.say(plan.Seal{Says: plan.Encoded, Deal: b.tasks[b.next-1].ID})
+	}
 	return err
 }
 
