@@ -16,8 +16,12 @@ import (
 const (
 	// A link is slow if it has under slowRate of the best.
 	slowRate = 0.25
-	// Askers pass over one owner in passedOver at little cost.
-	passedOver = 5
+	// Askers pass over up to one owner in passedOver. If more than one in fewOneIn are slow, a round then takes passingOver times as long.
+	passedOver, fewOneIn, passingOver = 5, 64, 1.3
+	// The links are calm unless more than one in noisyOneIn have readings that differ by a factor of noisy.
+	noisyOneIn, noisy = 8, 1.3
+	// Where they are not, and among few, a link must be doubtful times too slow.
+	doubtful = 2
 	// Dealing makes up for some of the time by which links are too slow, and leaves undealt of it.
 	undealt = 0.8
 	// regrouping is what it takes to end a round and to open the next.
@@ -62,6 +66,8 @@ type speed struct {
 	low, usual, high float64
 }
 
+func (s speed) isNoisy() bool { return s.high > noisy*s.low }
+
 func (d *Dealer) speedOf(w *worker) speed {
 	if len(w.readings) == 0 {
 		return speed{worker: w}
@@ -81,13 +87,13 @@ type links struct {
 	with, without float64
 	// The links have been known to be too slow for slowFor, and to be sound for some time before. For the rest, which is lost, they were slow or not gauged.
 	slowFor, before, lost time.Duration
-	// waits says that most links that could carry more are idle. Where all share a bottleneck, those who get more of it are busy too.
+	// waits says that most links that could carry more are idle, or soon will be, since a Filling waits for every maker.
 	waits bool
 }
 
 // steadyFor is how long a link must be slow. Where all share a bottleneck, any may have a slow connection for a while.
 func (d *Dealer) steadyFor() time.Duration {
-	const least, most = 400 * time.Millisecond, 5 * time.Second // The first has a second heartbeat.
+	const least, most = 400 * time.Millisecond, 3 * time.Second // The first has a second heartbeat.
 	return min(max(d.Takes/8, least), most)
 }
 
@@ -122,40 +128,46 @@ func (d *Dealer) reviewLinks() {
 	spared, portions := d.fit(speeds)
 	present := slices.Collect(plan.Below(len(d.workers)).Without(spared).All)
 	next := relative(len(d.workers), spared, allot(portions, present, d.Least))
-	with, pacer := d.slowest(speeds, func(s speed) float64 {
-		if s.busyFor < d.steadyFor() {
-			return 0
-		}
-		return s.portion / s.high
-	})
-	without := takesWith(speeds, next)
-	l := &d.links
-	if d.rows.at >= 0 {
-		with = without + undealt*(with-without)
-	}
-	if isClearlyLess(without, with) {
+	without, isCalm := takesWith(speeds, next), count(speeds, speed.isNoisy) <= len(speeds)/noisyOneIn
+	with, pacer := d.takesAsItIs(speeds, without, isCalm)
+	// Where all share a bottleneck, rates go up and down, and those who get more of it are busy too.
+	isClear := isCalm && isClearlyLess(without, with) || with > doubtful*without
+	if l := &d.links; isClear {
 		l.spared, l.portions, l.with, l.without = spared, portions, with, without
 		l.slowFor = max(last.slowFor+passed, d.steadyFor())
-		l.before, l.waits = max(d.now-l.slowFor-pacer.gaugedAt, 0), mostWait(speeds, next)
+		l.before = max(d.now-l.slowFor-pacer.gaugedAt, 0)
 		l.lost = d.now - pacer.came - l.before
+		l.waits = mostWait(speeds, next) || isCalm && d.progress.Planned.find(plan.Filling) >= 0 && d.buckets.done == 0
 	} else if slices.ContainsFunc(speeds, func(s speed) bool { return d.Slow.Has(s.rank) && portions[s.rank] == fullPortion }) {
 		l.spared, l.portions = spared, portions // They have recovered.
 	}
 }
 
-// slowest returns the seconds for its share of the slowest rank that is not passed over, among those that take any.
-func (d *Dealer) slowest(speeds []speed, takes func(speed) float64) (float64, *worker) {
-	type timed struct {
-		*worker
-		takes float64
+func count(speeds []speed, is func(speed) bool) (n int) {
+	for _, s := range speeds {
+		if is(s) {
+			n++
+		}
 	}
-	all := make([]timed, len(speeds))
-	for i, s := range speeds {
-		all[i] = timed{s.worker, takes(s)}
+	return n
+}
+
+// takesAsItIs returns the seconds that the round takes with its own portions, and a worker for which that holds. It would take the best ones at least.
+func (d *Dealer) takesAsItIs(speeds []speed, best float64, isCalm bool) (float64, *worker) {
+	takes := func(s speed) float64 { return s.portion / s.high }
+	slow := slices.DeleteFunc(slices.Clone(speeds), func(s speed) bool { return s.busyFor < d.steadyFor() || takes(s) <= best })
+	slices.SortFunc(slow, func(a, b speed) int { return cmp.Compare(takes(b), takes(a)) })
+	with, pacer, present := best, speeds[0].worker, len(d.workers)-d.progress.Away.Len()
+	if many := present / passedOver; many < len(slow) {
+		if with, pacer = takes(slow[many]), slow[many].worker; d.rows.at >= 0 {
+			with = best + undealt*(with-best)
+		}
 	}
-	slices.SortFunc(all, func(a, b timed) int { return cmp.Compare(b.takes, a.takes) })
-	pacer := all[min((len(d.workers)-d.progress.Away.Len())/passedOver, len(all)-1)]
-	return pacer.takes, pacer.worker
+	slow = slices.DeleteFunc(slow, speed.isNoisy)
+	if few := present / fewOneIn; isCalm && few < len(slow) && takes(slow[few]) > doubtful*best && with < passingOver*best {
+		return passingOver * best, slow[few].worker
+	}
+	return with, pacer
 }
 
 // takesWith returns the seconds that the round would take with some portions, whose errors dealing can make up for.
