@@ -18,7 +18,7 @@ const (
 	slowRate = 0.25
 	// Askers pass over up to one owner in passedOver. If more than one in fewOneIn are slow, a round then takes passingOver times as long.
 	passedOver, fewOneIn, passingOver = 5, 64, 1.3
-	// The links are calm unless more than one in noisyOneIn have readings that differ by a factor of noisy.
+	// The links are calm unless more than one in noisyOneIn usually have noisy times their lowest reading.
 	noisyOneIn, noisy = 8, 1.3
 	// Where they are not, and among few, a link must be doubtful times too slow.
 	doubtful = 2
@@ -66,7 +66,7 @@ type speed struct {
 	low, usual, high float64
 }
 
-func (s speed) isNoisy() bool { return s.high > noisy*s.low }
+func (s speed) isNoisy() bool { return s.usual > noisy*s.low }
 
 func (d *Dealer) speedOf(w *worker) speed {
 	if len(w.readings) == 0 {
@@ -74,12 +74,14 @@ func (d *Dealer) speedOf(w *worker) speed {
 	}
 	sorted := slices.SortedFunc(slices.Values(w.readings), func(a, b reading) int { return cmp.Compare(a.rate, b.rate) })
 	at := func(i int) float64 { return 1 / max(d.TakesAt(sorted[i].rate), time.Millisecond).Seconds() }
-	return speed{w, at(0), at((len(sorted) - 1) / 2), at(len(sorted) - 1)}
+	return speed{w, at(0), at(len(sorted) / 2), at(len(sorted) - 1)}
 }
 
 // links is what the Dealer makes of the workers' rates.
 type links struct {
 	at time.Duration
+	// soonest is how long the round would take with the portions that fit the links.
+	soonest time.Duration
 	// spared and portions are what the next round should have: as an Attendance's Absent and Portions.
 	spared   plan.Ranges
 	portions []byte
@@ -94,7 +96,7 @@ type links struct {
 // steadyFor is how long a link must be slow. Where all share a bottleneck, any may have a slow connection for a while.
 func (d *Dealer) steadyFor() time.Duration {
 	const least, most = 400 * time.Millisecond, 3 * time.Second // The first has a second heartbeat.
-	return min(max(d.Takes/8, least), most)
+	return min(max(d.Takes/10, d.links.soonest/10, least), most)
 }
 
 func (d *Dealer) isSlow(w *worker) bool { return w.slowFor >= d.steadyFor() }
@@ -125,10 +127,17 @@ func (d *Dealer) reviewLinks() {
 		return
 	}
 	slices.SortFunc(speeds, func(a, b speed) int { return cmp.Compare(b.usual, a.usual) })
+	isCalm := count(speeds, speed.isNoisy) <= len(speeds)/noisyOneIn
+	for i, s := range speeds {
+		if isCalm && !s.isNoisy() { // Buffers make single readings too high.
+			speeds[i].high = s.usual
+		}
+	}
 	spared, portions := d.fit(speeds)
 	present := slices.Collect(plan.Below(len(d.workers)).Without(spared).All)
 	next := relative(len(d.workers), spared, allot(portions, present, d.Least))
-	without, isCalm := takesWith(speeds, next), count(speeds, speed.isNoisy) <= len(speeds)/noisyOneIn
+	without := takesWith(speeds, next)
+	d.links.soonest = time.Duration(without * float64(time.Second))
 	with, pacer := d.takesAsItIs(speeds, without, isCalm)
 	// Where all share a bottleneck, rates go up and down, and those who get more of it are busy too.
 	isClear := isCalm && isClearlyLess(without, with) || with > doubtful*without

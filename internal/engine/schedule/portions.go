@@ -60,7 +60,7 @@ func sumOf(portions []byte) (sum int) {
 
 // apportion is attend for unequal portions.
 func (t *Table) apportion(portions []byte) {
-	if t.Done() > 0 || t.Open != nil {
+	if t.Done() > 0 || t.Open != nil || t.source.Offsets().All().Rows() == 0 {
 		t.Splits = t.refit(portions)
 		return
 	}

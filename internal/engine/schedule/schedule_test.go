@@ -104,6 +104,12 @@ func (w *world) plan() ([]plan.Work, []plan.Share) {
 			a.Absent.Add(rank)
 		}
 	}
+	if w.fault() {
+		a.Portions = make([]byte, w.ranks)
+		for rank := range a.Portions {
+			a.Portions[rank] = byte(w.IntN(fullPortion + 1))
+		}
+	}
 	a.Absent = a.Absent.Union(w.spared.Within(plan.Below(w.ranks)))
 	w.p.Attend(a, [2]Source{w.tables[0], w.tables[1]})
 	if present := w.ranks - w.p.Away.Len(); present < max(a.Least, 1) || present > max(a.Least, 1) && len(a.Absent.Without(w.p.Away)) > 0 {
