@@ -28,7 +28,9 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	worst := worstOf(results)
 	p.Overruns = 0
 	p.job.Bulky = p.job.Bulky || slices.ContainsFunc(seals, func(s schedule.Seal) bool { return s.Bulky })
-	p.noteSlow(results)
+	if p.noteSlow(results) && p.Progress.Stalled == 0 && !p.Progress.IsWorthTaking(seals) {
+		seals = nil
+	}
 	switch {
 	case p.Phase == sampling:
 		p.takeSample(worst.Sample)
@@ -82,10 +84,12 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	return t, nil
 }
 
-func (p *step) noteSlow(results []plan.Result) {
+// noteSlow takes what the dealer has found of the links, and reports whether that is news.
+func (p *step) noteSlow(results []plan.Result) (isNews bool) {
 	if !p.hasDealer() {
-		return
+		return false
 	}
+	slow, portions := p.job.Slow, p.job.Portions
 	p.job.Slow, p.job.Portions = nil, make([]byte, len(results))
 	for rank, r := range results {
 		if p.job.Portions[rank] = r.Portion; r.Slow {
@@ -95,6 +99,7 @@ func (p *step) noteSlow(results []plan.Result) {
 	if slices.Max(p.job.Portions) == 0 {
 		p.job.Portions = nil
 	}
+	return !slices.Equal(slow, p.job.Slow) || !slices.Equal(portions, p.job.Portions)
 }
 
 // takeOverflow answers a round in which a rank was denied memory for its sets. The step is given up, unless they

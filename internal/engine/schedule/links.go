@@ -257,7 +257,7 @@ func (d *Dealer) shouldRegroup() bool {
 // canRegroup reports whether the sound workers have sealed what they had written, and the owners have saved the flags for that.
 func (d *Dealer) canRegroup() bool {
 	waited := d.now - d.ending - d.latency
-	return waited > 3*longWait || !slices.ContainsFunc(d.workers, func(w *worker) bool {
+	return waited > 3*longWait || d.rows.counted == 0 || !slices.ContainsFunc(d.workers, func(w *worker) bool {
 		writes := len(w.tasks) > 0 && d.links.portions[w.rank] == fullPortion
 		return w.isLive() && (writes || d.rows.counted > 0 && waited < longWait && len(d.buckets.lots[w.rank].unsettled) > 0)
 	})

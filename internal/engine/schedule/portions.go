@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
 )
 
@@ -51,65 +52,78 @@ func relative(ranks int, away plan.Ranges, portions []byte) []float64 {
 	return times
 }
 
-func sumOf(portions []byte) (sum int) {
-	for _, portion := range portions {
-		sum += int(portion)
+// IsWorthTaking reports whether the seals of a round that was ended for its links have more than a part of a new Filling.
+// That would bind the next round to the same makers, with the same shares.
+func (p *Progress) IsWorthTaking(seals []Seal) bool {
+	var saved plan.Ranges
+	for i := range seals {
+		switch s := &seals[i]; {
+		case s.Says != plan.Did:
+		case s.Work != p.Planned.filling():
+			return true
+		case len(s.Where) > 0:
+			saved = saved.Union(s.Units)
+		}
 	}
-	return sum
+	return len(p.Planned.Passes[skew.Build].Morsels) == 0 || saved.Len() == p.Set.Buckets
 }
 
-// apportion is attend for unequal portions.
+// apportion is attend for unequal portions. Each rank gets its part of the remaining rows, as far as one span has that.
+// The largest portions go first, and take from the largest spans.
 func (t *Table) apportion(portions []byte) {
-	if t.Done() > 0 || t.Open != nil || t.source.Offsets().All().Rows() == 0 {
-		t.Splits = t.refit(portions)
-		return
-	}
-	// A few rows of a row group can cost a slow link as much as all.
-	rows, all, largest := t.source.Offsets(), sumOf(portions), slices.Max(portions)
-	lastGroup, _ := rows.Group(rows.All().To - 1)
-	portions = slices.Clone(portions)
-	for rank, portion := range portions {
-		if 2*int(portion)*(lastGroup+1) < all && portion < largest/2 {
-			portions[rank] = 0
-		}
-	}
-	units := t.source.Splits(sumOf(portions))
-	t.Splits = make([]split.Span, len(portions))
-	for rank, portion := range portions {
-		if rows := plan.RangesOf(units[:portion]...); len(rows) > 0 {
-			t.Splits[rank] = rows.Spans()[0]
-		}
-		units = units[portion:]
-	}
-}
-
-// refit gives each rank its part of the remaining rows, as far as one span has that. The largest portions go first, and take from the largest spans.
-func (t *Table) refit(portions []byte) []split.Span {
 	// A span that is within this factor of what a rank is due is about right.
 	const near = 1.125
-	rows, spans, bytes, all := t.source.Offsets(), plan.RangesOf(t.Splits...).Spans(), 0.0, sumOf(portions)
-	for _, s := range spans {
-		bytes += rows.Bytes(s)
+	rows, spans := t.source.Offsets(), plan.RangesOf(t.Splits...).Spans()
+	if t.Rounds == 0 {
+		spans = plan.RangesOf(rows.All()).Spans()
 	}
 	largestFirst := func(a, b split.Span) int { return cmp.Compare(rows.Bytes(b), rows.Bytes(a)) }
 	slices.SortStableFunc(spans, largestFirst)
-	ranks, splits := slices.Collect(plan.Below(len(portions)).All), make([]split.Span, len(portions))
-	slices.SortStableFunc(ranks, func(a, b int) int { return cmp.Compare(portions[b], portions[a]) })
+	due, ranks := t.dues(portions, spans), slices.Collect(plan.Below(len(portions)).All)
+	slices.SortStableFunc(ranks, func(a, b int) int { return cmp.Compare(due[b], due[a]) })
+	t.Splits = make([]split.Span, len(portions))
+	owed := 0.0 // by the last cut, which has moved to the edge of a row group
 	for _, rank := range ranks {
-		if len(spans) == 0 || portions[rank] == 0 {
+		if len(spans) == 0 || due[rank] == 0 {
 			break
 		}
-		due := bytes * float64(portions[rank]) / float64(all)
 		at := max(slices.IndexFunc(spans, func(s split.Span) bool { // It may have fetched those.
-			return len(t.Stopped) == len(portions) && s.From == t.Stopped[rank] && near*rows.Bytes(s) >= min(due, rows.Bytes(spans[0]))
+			return len(t.Stopped) == len(portions) && s.From == t.Stopped[rank] && near*rows.Bytes(s) >= min(due[rank], rows.Bytes(spans[0]))
 		}), 0)
-		span := spans[at]
-		if splits[rank], spans = span, slices.Delete(spans, at, at+1); rows.Bytes(span) > near*due {
-			splits[rank] = rows.Front(span, due)
-			span.From = splits[rank].To
-			at, _ = slices.BinarySearchFunc(spans, span, largestFirst)
-			spans = slices.Insert(spans, at, span)
+		span, wanted := spans[at], max(due[rank]+owed, 0)
+		if t.Splits[rank], spans, owed = span, slices.Delete(spans, at, at+1), 0; rows.Bytes(span) > near*wanted {
+			t.Splits[rank] = rows.Front(span, wanted, NearestEdge*due[rank])
+			if span.From, owed = t.Splits[rank].To, wanted-rows.Bytes(t.Splits[rank]); span.Rows() > 0 {
+				at, _ = slices.BinarySearchFunc(spans, span, largestFirst)
+				spans = slices.Insert(spans, at, span)
+			}
 		}
 	}
-	return append(splits, slices.DeleteFunc(spans, func(s split.Span) bool { return s.Rows() == 0 })...)
+	t.Splits = append(t.Splits, spans...)
+}
+
+// dues returns each rank's bytes of some spans. A few rows of a row group can cost as much as all, so a small portion gets none rather than those.
+func (t *Table) dues(portions []byte, spans []split.Span) []float64 {
+	rows, due := t.source.Offsets(), make([]float64, len(portions))
+	if len(spans) == 0 {
+		return due
+	}
+	var bytes, all, worthwhile float64
+	for _, s := range spans {
+		bytes += rows.Bytes(s)
+	}
+	for _, portion := range portions {
+		all += float64(portion)
+	}
+	last, _ := rows.Group(rows.All().To - 1)
+	group, largest := rows.Bytes(rows.All())/float64(last+1), slices.Max(portions)
+	for rank, portion := range portions {
+		if 2*bytes*float64(portion)/all >= group || portion >= largest/2 {
+			due[rank], worthwhile = float64(portion), worthwhile+float64(portion)
+		}
+	}
+	for rank := range due {
+		due[rank] *= max(bytes, 1) / worthwhile
+	}
+	return due
 }

@@ -106,9 +106,9 @@ func (o *Offsets) Head(s Span, n int) Span {
 	return s
 }
 
-// Front returns about so many bytes from the beginning of s.
-func (o *Offsets) Front(s Span, bytes float64) Span {
-	s.To = o.cut(s, bytes, bytes*Slack)
+// Front returns about so many bytes from the beginning of s. Its end moves by up to slack bytes to reach the edge of a row group.
+func (o *Offsets) Front(s Span, bytes, slack float64) Span {
+	s.To = o.cut(s, bytes, slack)
 	return s
 }
 
