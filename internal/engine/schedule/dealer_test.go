@@ -92,7 +92,8 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 		"most half way":             {at: 5 * time.Second, slow: 4, times: 10, ends: true, spares: true},
 		"one":                       {slow: 1, times: 10},
 		"all alike":                 {slow: 6, times: 10},
-		"most by a half":            {slow: 4, times: 2},
+		"most by a half":            {slow: 4, times: 2, ends: true, spares: true},
+		"most by a half, late":      {at: 7 * time.Second, slow: 4, times: 2, spares: true},
 		"most for a second":         {slow: 4, times: 10, blip: true},
 		"while the others are busy": {slow: 4, times: 10, allBusy: true, spares: true},
 		"after empty rounds":        {slow: 4, times: 10, stalled: patientStalls, spares: true},
@@ -109,8 +110,9 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 		}
 		r := w.newRun(w.plan()).finish()
 		r.take()
-		if r.dealer.regroups != c.ends || c.ends && r.now > c.at+3*longWait || slices.Equal(w.spared, plan.Below(c.slow)) != c.spares {
-			t.Errorf("%s: the round took %v, and has spared %v", name, r.now, w.spared)
+		relieves := 4*int(w.portions[c.slow-1]) < 3*int(w.portions[5]) || w.spared.Has(0)
+		if r.dealer.regroups != c.ends || c.ends && r.now > c.at+3*longWait || relieves != c.spares {
+			t.Errorf("%s: the round took %v, has spared %v, and given the portions %v", name, r.now, w.spared, w.portions)
 		}
 		if c.at > 0 && (w.p.Tables[skew.Probe].Done() < 30 || w.p.Shape.FlagsLost) {
 			t.Errorf("%s: %d rows count, and the flags were lost: %v", name, w.p.Tables[skew.Probe].Done(), w.p.Shape.FlagsLost)

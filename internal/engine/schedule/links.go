@@ -66,7 +66,7 @@ type speed struct {
 	low, usual, high float64
 }
 
-func (s speed) isNoisy() bool { return s.usual > noisy*s.low }
+func (s speed) isNoisy() bool { return s.usual > noisy*s.low || s.low == 0 }
 
 func (d *Dealer) speedOf(w *worker) speed {
 	if len(w.readings) == 0 {
@@ -147,8 +147,13 @@ func (d *Dealer) reviewLinks() {
 		l.before = max(d.now-l.slowFor-pacer.gaugedAt, 0)
 		l.lost = d.now - pacer.came - l.before
 		l.waits = mostWait(speeds, next) || isCalm && d.progress.Planned.find(plan.Filling) >= 0 && d.buckets.done == 0
-	} else if slices.ContainsFunc(speeds, func(s speed) bool { return d.Slow.Has(s.rank) && portions[s.rank] == fullPortion }) {
-		l.spared, l.portions = spared, portions // They have recovered.
+	} else { // Those whose links have recovered come back.
+		l.spared = nil
+		for rank := range d.Slow.All {
+			if rank < len(portions) && portions[rank] < fullPortion {
+				l.spared.Add(rank)
+			}
+		}
 	}
 }
 

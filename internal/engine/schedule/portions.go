@@ -30,7 +30,7 @@ func allot(wanted []byte, present []int, least int) []byte {
 		}
 		if smallest == largest {
 			break
-		} else if int(largest)*least <= sum {
+		} else if int(largest)*max(least, 1) <= sum {
 			return portions
 		}
 	}
