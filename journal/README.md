@@ -240,6 +240,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [test-time](test-time.md): why tests stalled under the race detector, and how all of CI shares one budget of cores.
 - [where-the-time-goes](where-the-time-goes.md): the main job on 1,000 workers beside its limit, by phase, by request and by what was waited for.
 - [cost-of-fixes](cost-of-fixes.md): the slice, the model and the main job before and after the fixes of 0.3.0.
+- [a-full-network](a-full-network.md): the main job, a slow machine and a cut among 1,000 workers, before and after the work on congestion.
 - [full-size-again](full-size-again.md): what the second version met on 64 machines, and what is left between it and a minute.
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
 - [the-store-as-a-route](the-store-as-a-route.md): frames take the store when forwarders and relays are too weak, beneath the exchange and without a flag.
