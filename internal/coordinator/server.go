@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -212,7 +213,8 @@ func (s *server) readHello(raw *listener.Conn, conn *tls.Conn) (hello control.He
 	if !usable || certified && (name.Job != s.job.In(s.run) || name.Peer != hello.Peer) {
 		return hello, caller, errors.New("not the certificate of this ticket")
 	}
-	return hello, machine.Caller{Key: key, Certified: certified}, nil
+	from, _ := netip.ParseAddrPort(raw.RemoteAddr().String()) // Without one, it belongs to no gateway.
+	return hello, machine.Caller{Key: key, Certified: certified, Address: from.Addr()}, nil
 }
 
 // certificateSubject has the parts of a worker's certificate that the machine does not know.

@@ -84,6 +84,8 @@ type Contact struct {
 	Unreached bool `json:"unreached,omitempty"`
 	// Silent says that a call has waited for seconds in which none was answered or moved a byte. It may not have failed yet.
 	Silent bool `json:"silent,omitempty"`
+	// Waits says that a call is under way.
+	Waits bool `json:"waits,omitempty"`
 	// Rate is the bytes a second that the link has carried one way in the last seconds, while it had bodies to move, or zero if it has had too few.
 	// It is at most the Limits' LinkRate, and that of one connection. Busy says that it is still being measured.
 	Rate int64 `json:"rate,omitempty"`

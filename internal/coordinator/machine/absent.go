@@ -79,7 +79,7 @@ func (m *Machine) isOverdue(s *rankState) bool {
 	return m.now-max(s.wantedAt, m.cameAt) > grace
 }
 
-func (s *rankState) isMissing() bool { return s.absent || s.silent }
+func (s *rankState) isMissing() bool { return s.absent || s.silent || s.choked }
 
 // callRoll finds the ranks that are absent, and the workers that are silent.
 func (m *Machine) callRoll() {

@@ -132,8 +132,9 @@ type Machine struct {
 	// held is how many ranks have one now, and cameAt when a rank that was not absent last got one.
 	held   int
 	cameAt time.Duration
-	// missing has the ranks that were absent or silent at the last tick.
-	missing control.RankSet
+	// missing has the ranks that were absent, silent or choked at the last tick.
+	missing  control.RankSet
+	gateways gateways
 	// wasFull says that all were gathered under an earlier coordinator of the same command.
 	wasFull bool
 	// rendezvousWorks says that it has registered some worker of this run, or may have.

@@ -43,7 +43,9 @@ func (s *lastReached) reach(r wire.Rank, now time.Duration) {
 func (m *Machine) onHeartbeat(r wire.Rank, attempt wire.Attempt, heartbeat *control.Heartbeat) {
 	s := &m.ranks[r]
 	m.detector.Routes(r, heartbeat.Registered, heartbeat.Routes)
-	m.detector.Delivered(r, heartbeat.Routes.Arrived+heartbeat.StoreBytes+heartbeat.Usage.StoreBytesRead+heartbeat.Usage.StoreBytesWritten, heartbeat.Routes.Wasted)
+	moved := heartbeat.Routes.Arrived + heartbeat.StoreBytes + heartbeat.Usage.StoreBytesRead + heartbeat.Usage.StoreBytesWritten
+	m.detector.Delivered(r, moved, heartbeat.Routes.Wasted)
+	s.noteTraffic(moved)
 	if heartbeat.Brief {
 		heartbeat.Usage, heartbeat.Sandbox = s.heartbeat.Usage, s.sandbox
 	} else if s.uncounted {

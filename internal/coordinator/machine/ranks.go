@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -68,6 +69,7 @@ type holder struct {
 	incarnation wire.Incarnation
 	key         []byte
 	conn        Conn
+	address     netip.Addr
 	leaving     bool
 	// sitsOut says that it has no part in the open attempt: it was leaving before that began, or has ended without beginning it.
 	sitsOut bool
@@ -81,6 +83,9 @@ type holder struct {
 	// silent says that it had missed a heartbeat at the last tick.
 	silent bool
 	lag    lag
+	// It has moved so many bytes, some since reviewGateways last ran. That has found whether its gateway is choked.
+	moved, unreviewed int64
+	choked            bool
 
 	// These are the last Down.Unfinished, Down.AllRested and Down.Missing that it was sent.
 	toldUnfinished int
@@ -102,6 +107,8 @@ type Caller struct {
 	Key []byte
 	// Certified is set if a coordinator gave that key the ticket's incarnation.
 	Certified bool
+	// Address is where it calls from, also if that is through a relay.
+	Address netip.Addr
 }
 
 // Hello handles the first message of a connection. The driver has checked the
@@ -113,7 +120,7 @@ func (m *Machine) Hello(c Conn, hello control.Hello, caller Caller) {
 	}
 	m.detector.Reached()
 	m.inheritRevocations(hello.Revocations)
-	worker := holder{key: caller.Key, conn: c, arrivedAt: m.now - hello.Age, deadline: m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)}
+	worker := holder{key: caller.Key, conn: c, address: caller.Address, arrivedAt: m.now - hello.Age, deadline: m.now + cmp.Or(hello.Lifetime, m.config.Lifetime)}
 	var refusal string
 	switch {
 	case m.phase == over:

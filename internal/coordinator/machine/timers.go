@@ -105,6 +105,7 @@ func (m *Machine) Tick() {
 	m.replaceFailed()
 	m.replaceSlow(m.now - m.tickedAt)
 	m.tickedAt = m.now
+	m.reviewGateways()
 	m.callRoll()
 	m.goOnWithoutAbsent()
 	m.closeAbsent()

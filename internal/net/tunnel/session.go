@@ -171,7 +171,7 @@ func (s *session) take(id uint32, k kind, payload []byte) error {
 	defer s.mu.Unlock()
 	switch stream := s.streams[id]; {
 	case k == open && stream == nil && s.accept != nil:
-		caller, _ := netip.ParseAddrPort(string(payload)) // It is only for messages.
+		caller, _ := netip.ParseAddrPort(string(payload)) // It is only a hint.
 		s.accept(s.add(id, net.TCPAddrFromAddrPort(caller)))
 	case k == ping || stream == nil: // This end has closed it.
 	case k == data && stream.unread.Len()+len(payload) <= window:

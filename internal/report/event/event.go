@@ -27,6 +27,7 @@ const (
 	Rejected   Kind = "rejected"    // a worker was denied a rank, for Reason
 	Evicted    Kind = "evicted"     // a worker lost its rank, for Reason
 	Retired    Kind = "retired"     // a worker was asked to hand over before its deadline
+	Choked     Kind = "choked"      // a worker's machine or gateway moves so little that its rank counts as missing; Reason has the rates
 	Opened     Kind = "opened"      // the ranks were told to start a round
 	Passed     Kind = "passed"      // a rank is known to be past a milestone, whose state is Checkpoint, or has posted a note that names it
 	Accepted   Kind = "accepted"    // a rank's Checkpoint was accepted

@@ -141,6 +141,8 @@ func (c Call[T]) Run(ctx context.Context) (value T, err error) {
 	r := &race[T]{Call: c, ended: make(chan *runningTry[T]), over: make(chan struct{}), pause: FirstPause}
 	defer close(r.over)
 	defer r.forgetFailures()
+	r.Kind.client.contact.open.Add(1)
+	defer r.Kind.client.contact.open.Add(-1)
 	defer r.silence.count(&r.Kind.client.contact, 0)
 	defer r.drop(func(Progress) bool { return true })
 	r.enter(ctx, 0)

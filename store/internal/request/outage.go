@@ -34,8 +34,9 @@ type contact struct {
 	answers atomic.Int64
 	failing sync.Map // a failure, by its race
 	// moves counts the reviews that found a call to have got on.
-	moves  atomic.Int64
-	silent atomic.Int64 // calls
+	moves atomic.Int64
+	// Of the calls that are open, some are silent.
+	open, silent atomic.Int64
 }
 
 // silence is one call's view of whether anything comes of its Client's requests.
@@ -77,6 +78,7 @@ type serverError struct{ error }
 // Contact implements store.Client.Contact, which documents it.
 func (c *Client) Contact() contract.Contact {
 	now, oldest := contract.Contact{Answers: c.contact.answers.Load(), Silent: c.contact.silent.Load() > 0}, time.Now().Add(-NoticeAfter)
+	now.Waits = c.contact.open.Load() > 0
 	now.Rate, now.Busy = c.gauge.read(time.Now(), c.Budget.Load().rate)
 	for _, value := range c.contact.failing.Range {
 		if f := value.(failure); f.since.Before(oldest) {

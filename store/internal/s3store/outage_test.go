@@ -77,13 +77,13 @@ func TestSilenceIsToldOfBeforeACallFailsUnlessOthersAreAnswered(t *testing.T) {
 				}
 				time.Sleep(request.NoticeAfter / 4)
 			}
-			if c := b.client.Contact(); c.Silent == othersAnswered {
+			if c := b.client.Contact(); c.Silent == othersAnswered || !c.Waits {
 				t.Errorf("while others are answered: %v, it tells %+v", othersAnswered, c)
 			}
 		}
 		giveUp()
-		if <-ended; b.client.Contact().Silent {
-			t.Error("it is still silent with no call")
+		if <-ended; b.client.Contact().Silent || b.client.Contact().Waits {
+			t.Error("it still waits, or is silent, with no call")
 		}
 	})
 }

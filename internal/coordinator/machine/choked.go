@@ -1,0 +1,137 @@
+package machine
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
+	"lockstep/internal/report/event"
+)
+
+// Workers that call from one address share a machine or a gateway. If that is choked, each of them holds up every other rank:
+// as a maker, an owner and a corner of the grid. So their ranks count as missing, although they keep their workers, and whatever
+// those finish counts. One worker's share of a full link is mostly luck, but the sum over a gateway is not. See journal/choked-machines.md.
+
+const (
+	// A gateway is choked once its workers have moved under chokedShare of what the median worker has. It has recovered at twice that.
+	chokedShare = 0.25
+	// That must last for chokedAfter, and for chokedWorkerTime in the sum of its workers, since a few may only have met a stall of the store.
+	chokedAfter, chokedWorkerTime = 1500 * time.Millisecond, 8 * time.Second
+	// rateMemory is the time over which a rate is averaged. Uploads leave in bursts.
+	rateMemory = 2 * time.Second
+	// Others stand in for one rank in chokedOneIn at little cost. If more are slow, it is for the dealer to end the round.
+	chokedOneIn = 5
+	// A choked gateway soon has no work that could show its recovery. So it is tried again in a round that opens chokedMemory after its last transfer.
+	chokedMemory = 30 * time.Second
+	// ampleRate stands for a link's that is not known. Above it, the cores may set the pace.
+	ampleRate = 10e6
+)
+
+// gateways has what is known of each address that workers call from.
+type gateways struct {
+	by         map[netip.Addr]*gateway
+	reviewedAt time.Duration
+}
+
+type gateway struct {
+	// Of its workers, so many wait for the store. Together they have moved some bytes since the last review.
+	workers, waiting int
+	moved            int64
+
+	// rate is the bytes a second that it gives each worker, averaged over the time that was measured.
+	rate     float64
+	measured time.Duration
+	// lowFor is how long that has been low while they waited, and lowAt when it last was.
+	lowFor, lowAt time.Duration
+	choked        bool
+}
+
+func (g *gateway) isWanted() bool { return 2*g.waiting >= g.workers }
+
+// measure takes the time since the last review. While its workers want little, they can only show that it is better than it seemed.
+func (g *gateway) measure(span time.Duration) {
+	if rate := float64(g.moved) / float64(g.workers) / span.Seconds(); g.isWanted() || rate > g.rate {
+		g.measured = min(g.measured+span, rateMemory)
+		g.rate += (rate - g.rate) * min(float64(span)/float64(g.measured), 1)
+	}
+}
+
+// judge compares it with the usual rate.
+func (g *gateway) judge(usual float64, span, now time.Duration) {
+	switch {
+	case g.rate >= chokedShare*usual:
+		g.lowFor, g.choked = 0, g.choked && g.rate < 2*chokedShare*usual
+	case g.isWanted():
+		g.lowFor, g.lowAt = g.lowFor+span, now
+		g.choked = g.choked || g.lowFor >= max(chokedAfter, chokedWorkerTime/time.Duration(g.workers))
+	}
+}
+
+// reviewGateways finds the workers whose gateway is choked.
+func (m *Machine) reviewGateways() {
+	span := m.now - m.gateways.reviewedAt
+	if span < control.HeartbeatInterval {
+		return
+	}
+	m.gateways.reviewedAt = m.now
+	m.countTraffic()
+	var rates []float64 // of each worker
+	for _, g := range m.gateways.by {
+		g.measure(span)
+		rates = append(rates, slices.Repeat([]float64{g.rate}, g.workers)...)
+	}
+	if len(rates) == 0 {
+		return
+	}
+	slices.Sort(rates)
+	usual, low := min(rates[len(rates)/2], cmp.Or(float64(m.config.LinkRate), ampleRate)), 0 // More than a link's rate is its burst.
+	for _, g := range m.gateways.by {
+		if g.judge(usual, min(span, 2*control.HeartbeatInterval), m.now); m.opened > g.lowAt+chokedMemory {
+			g.lowFor, g.choked = 0, false
+		}
+		if g.lowFor > 0 || g.choked {
+			low += g.workers
+		}
+	}
+	for r := range wire.Rank(len(m.ranks)) {
+		s := &m.ranks[r]
+		g, was := m.gateways.by[s.address], s.choked
+		if s.choked = g != nil && g.choked && low <= len(rates)/chokedOneIn && m.mayClose(); s.choked && !was {
+			m.record(event.Event{Kind: event.Choked, Rank: r, Incarnation: s.incarnation,
+				Reason: fmt.Sprintf("the workers at %v move %.0f kB/s each, and most others at least %.0f", s.address, g.rate/1e3, usual/1e3)})
+		}
+	}
+}
+
+// countTraffic sums up the last heartbeats by gateway, and forgets those that have no worker.
+func (m *Machine) countTraffic() {
+	last := m.gateways.by
+	m.gateways.by = make(map[netip.Addr]*gateway, len(last))
+	for r := range m.ranks {
+		s := &m.ranks[r]
+		if !s.address.IsValid() {
+			continue
+		}
+		g := m.gateways.by[s.address]
+		if g == nil {
+			g = cmp.Or(last[s.address], new(gateway))
+			m.gateways.by[s.address], g.workers, g.waiting, g.moved = g, 0, 0, 0
+		}
+		g.workers, g.moved, s.unreviewed = g.workers+1, g.moved+s.unreviewed, 0
+		if s.heartbeat.Store.Waits && !s.silent {
+			g.waiting++
+		}
+	}
+}
+
+// noteTraffic takes the bytes that a heartbeat says to have come from peers, and to have gone to or from the store.
+func (h *holder) noteTraffic(moved int64) {
+	if !h.uncounted { // An adopted worker's are not of the last moments.
+		h.unreviewed += max(moved-h.moved, 0)
+	}
+	h.moved = moved
+}

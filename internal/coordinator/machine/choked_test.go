@@ -1,0 +1,140 @@
+package machine
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/proto/control"
+	"lockstep/internal/proto/wire"
+	"lockstep/store"
+)
+
+const soundRate = 1e6
+
+// swarm is a job whose ranks are spread in turn over ten gateways.
+type swarm struct {
+	harness
+	moved []int64
+}
+
+const swarmGateways = 10
+
+func newSwarm(t *testing.T, perGateway int) swarm {
+	t.Helper()
+	ranks := swarmGateways * perGateway
+	s := swarm{newEmptyHarness(t, ranks).needing(1), make([]int64, ranks)}
+	s.config.Lifetime = time.Hour
+	for r := range wire.Rank(ranks) {
+		s.Hello(Conn(r+1), helloOf(r, s.ranks[r].ticket), Caller{Key: fmt.Append(nil, r), Address: netip.AddrFrom4([4]byte{10, 0, 0, byte(r % swarmGateways)})})
+	}
+	return s
+}
+
+// A load says what a rank moves in a second, and whether it waits for the store meanwhile.
+type load func(rank int) (rate float64, waits bool)
+
+// firstAt is the load of workers that all wait, and behind the first few gateways get a share of the others' rate.
+func firstAt(gateways int, share float64) load {
+	return func(rank int) (float64, bool) {
+		if rank%swarmGateways < gateways {
+			return share * soundRate, true
+		}
+		return soundRate, true
+	}
+}
+
+func idling(int) (float64, bool) { return 0, false }
+
+// run returns the ranks that the last worker has been told are missing after some time.
+func (s swarm) run(d time.Duration, l load) (missing []wire.Rank) {
+	for end := s.now + d; s.now < end; s.Tick() {
+		s.SetClock(s.now + TickInterval)
+		for r := range s.moved {
+			rate, waits := l(r)
+			s.moved[r] += int64(rate * TickInterval.Seconds())
+			s.Message(Conn(r+1), control.Up{Heartbeat: &control.Heartbeat{Registered: true, Brief: true, StoreBytes: s.moved[r], Store: store.Contact{Waits: waits}}})
+		}
+	}
+	for r := range wire.Rank(len(s.ranks)) {
+		if s.ranks[len(s.ranks)-1].toldMissing.Has(r) {
+			missing = append(missing, r)
+		}
+	}
+	return missing
+}
+
+var behindFirstGateway = []wire.Rank{0, 10, 20, 30, 40, 50}
+
+func TestTheRanksOfAChokedGatewayAreMissingUntilItRecovers(t *testing.T) {
+	s := newSwarm(t, 6)
+	if missing := s.run(chokedAfter-TickInterval, firstAt(1, 0.1)); missing != nil {
+		t.Fatalf("%v are missing at once", missing)
+	}
+	if missing := s.run(time.Second, firstAt(1, 0.1)); !slices.Equal(missing, behindFirstGateway) || !slices.Equal(s.absentRanks(), missing) {
+		t.Fatalf("%v are missing, and the next plan does without %v", missing, s.absentRanks())
+	}
+	if missing := s.run(10*time.Second, firstAt(1, 0.4)); !slices.Equal(missing, behindFirstGateway) {
+		t.Fatalf("%v are missing when it is a little better", missing)
+	}
+	if missing := s.run(time.Second, firstAt(0, 0)); missing != nil {
+		t.Fatalf("%v are missing after its recovery", missing)
+	}
+}
+
+func TestAChokedGatewayWithoutWorkIsTriedAgainOnlyInALaterRound(t *testing.T) {
+	s := newSwarm(t, 6)
+	s.run(3*time.Second, firstAt(1, 0.1))
+	lastOneHasTheLink := func(rank int) (float64, bool) {
+		if rank == 0 {
+			return 6 * 0.1 * soundRate, true
+		}
+		return 0, false
+	}
+	if missing := s.run(2*chokedMemory, lastOneHasTheLink); !slices.Equal(missing, behindFirstGateway) {
+		t.Fatalf("%v are missing", missing)
+	}
+	s.finish(s.connected()...)
+	s.save()
+	s.needing(1)
+	if missing := s.run(time.Second, idling); missing != nil {
+		t.Fatalf("%v are missing in the next round", missing)
+	}
+}
+
+func TestAGatewayIsNotChoked(t *testing.T) {
+	for name, c := range map[string]struct {
+		load     load
+		linkRate int64
+		least    int
+	}{
+		"at a third of the others' rate":  {firstAt(1, 0.33), 0, 1},
+		"among many that are as slow":     {firstAt(3, 0.1), 0, 1},
+		"beside others that have a burst": {firstAt(1, 0.1), 0.1 * soundRate, 1},
+		"in a round that needs all ranks": {firstAt(1, 0.1), 0, 0},
+		"while most of its workers want nothing": {func(rank int) (float64, bool) {
+			rate, _ := firstAt(1, 0.1)(rank)
+			return rate, rank%swarmGateways > 0 || rank < 2*swarmGateways
+		}, 0, 1},
+	} {
+		s := newSwarm(t, 6)
+		s.needing(c.least).config.LinkRate = c.linkRate
+		for range 40 {
+			if missing := s.run(control.HeartbeatInterval, c.load); missing != nil {
+				t.Fatalf("%s, %v are missing", name, missing)
+			}
+		}
+	}
+}
+
+func TestOneWorkerAloneMustBeSlowForLonger(t *testing.T) {
+	s := newSwarm(t, 1)
+	if missing := s.run(chokedWorkerTime-TickInterval, firstAt(1, 0)); missing != nil {
+		t.Fatalf("%v are missing after what may be one stall", missing)
+	}
+	if missing := s.run(time.Second, firstAt(1, 0)); !slices.Equal(missing, []wire.Rank{0}) {
+		t.Fatalf("%v are missing", missing)
+	}
+}
