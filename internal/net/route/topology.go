@@ -50,6 +50,12 @@ func (t Topology) Shared(a, b wire.Rank) Axis {
 	return Apart
 }
 
+// ByColumns returns how many ranks come before one, if they are counted down each column in turn.
+func (t Topology) ByColumns(r wire.Rank) int {
+	row, column := r/t.Columns, r%t.Columns
+	return int(column*(t.Ranks/t.Columns) + min(column, t.Ranks%t.Columns) + row)
+}
+
 // Ring returns all ranks in a circle in which each is a neighbour of the next, except on a
 // grid of three, which has none. It snakes down all columns but the first, and comes back by that.
 func (t Topology) Ring() (ring []wire.Rank) {

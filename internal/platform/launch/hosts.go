@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"lockstep/internal/net/route"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 )
@@ -66,6 +67,8 @@ func at(host string, rank wire.Rank) func(*lambda.Options) {
 // hosts spreads ranks over lab hosts, avoiding those that recently gave no answer.
 type hosts struct {
 	all []string
+	// grid is the job's, if it has one.
+	grid route.Topology
 
 	mu      sync.Mutex
 	avoided map[string]time.Time // until when
@@ -83,6 +86,17 @@ func (h *hosts) sendNext(rank wire.Rank, host string) {
 	h.next[rank] = host
 }
 
+// seat returns a rank's own host, and its number among that host's ranks. Hosts take turns, but on a grid they are filled column by column.
+// A frame's hop along a column then mostly stays inside a machine, and a machine that fails is a corner for few pairs. See journal/columns-on-machines.md.
+func (h *hosts) seat(rank wire.Rank) (host, nth int) {
+	hosts, ranks := len(h.all), int(h.grid.Ranks)
+	if int(rank) >= ranks {
+		return int(rank) % hosts, int(rank) / hosts
+	}
+	place := h.grid.ByColumns(rank)
+	return place * hosts / ranks, place * hosts % ranks / hosts
+}
+
 // pick returns the rank's own host at the first try, unless sendNext has named another. The ranks of a host that
 // is dead or full go to different others, so that none gets a double load.
 func (h *hosts) pick(rank wire.Rank, try int) string {
@@ -93,8 +107,9 @@ func (h *hosts) pick(rank wire.Rank, try int) string {
 		return host
 	}
 	now := time.Now()
-	if home := h.all[int(rank)%len(h.all)]; try == 0 && now.After(h.avoided[home]) {
-		return home
+	home, nth := h.seat(rank)
+	if try == 0 && now.After(h.avoided[h.all[home]]) {
+		return h.all[home]
 	}
 	var live []string
 	for _, host := range h.all {
@@ -105,7 +120,7 @@ func (h *hosts) pick(rank wire.Rank, try int) string {
 	if len(live) == 0 {
 		live = h.all
 	}
-	return live[(int(rank)%len(h.all)+int(rank)/len(h.all)+try)%len(live)]
+	return live[(home+nth+try)%len(live)]
 }
 
 func (h *hosts) avoidsAll() bool {

@@ -22,6 +22,7 @@ import (
 
 	"lockstep/internal/awserror"
 	"lockstep/internal/limits"
+	"lockstep/internal/net/route"
 	"lockstep/internal/proto/identity"
 	"lockstep/internal/proto/wire"
 )
@@ -113,6 +114,13 @@ func New(ctx context.Context, c Config, authority *identity.Authority) (*Launche
 	// Launch retries by itself, since it may try another host.
 	l.client = lambda.NewFromConfig(settings, func(o *lambda.Options) { o.Retryer = aws.NopRetryer{} })
 	return l, nil
+}
+
+// UseGrid says, before the first launch, that the job's ranks form a grid. Only lab hosts can be chosen for that.
+func (l *Launcher) UseGrid(ranks int) {
+	if l.hosts != nil {
+		l.hosts.grid = route.NewTopology(ranks, true)
+	}
 }
 
 // Launch asks the platform to start a worker with payload, which must be JSON.

@@ -195,6 +195,9 @@ func (f coordinatorFlags) lead(ctx context.Context, config coordinator.Config, a
 	if err != nil {
 		return nil, err
 	}
+	if config.WithDefaults().Topology.HasGrid() {
+		launcher.UseGrid(config.Ranks)
+	}
 	listener, err := net.Listen("tcp", f.listen)
 	if err != nil {
 		return nil, err
