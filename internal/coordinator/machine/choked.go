@@ -45,7 +45,7 @@ type gateway struct {
 	// rate is the bytes a second that it gives each worker, averaged over the time that was measured.
 	rate     float64
 	measured time.Duration
-	// lowFor is how long that has been low while they waited, and lowAt when it last was.
+	// lowFor is how much longer they have waited than not while that was low, and lowAt when they last did.
 	lowFor, lowAt time.Duration
 	choked        bool
 }
@@ -68,6 +68,8 @@ func (g *gateway) judge(usual float64, span, now time.Duration) {
 	case g.isWanted():
 		g.lowFor, g.lowAt = g.lowFor+span, now
 		g.choked = g.choked || g.lowFor >= max(chokedAfter, chokedWorkerTime/time.Duration(g.workers))
+	default: // Workers that compute for long also move little, and now and then wait.
+		g.lowFor = max(g.lowFor-span, 0)
 	}
 }
 

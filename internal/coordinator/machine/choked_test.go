@@ -129,6 +129,19 @@ func TestAGatewayIsNotChoked(t *testing.T) {
 	}
 }
 
+func TestWorkersThatMostlyComputeAreNotChoked(t *testing.T) {
+	s := newSwarm(t, 6)
+	computing := func(rank int) (float64, bool) {
+		rate, _ := firstAt(1, 0.1)(rank)
+		return rate, rank%swarmGateways > 0
+	}
+	for range 20 {
+		if missing := append(s.run(time.Second, computing), s.run(time.Second/2, firstAt(1, 0.1))...); missing != nil {
+			t.Fatalf("%v are missing", missing)
+		}
+	}
+}
+
 func TestOneWorkerAloneMustBeSlowForLonger(t *testing.T) {
 	s := newSwarm(t, 1)
 	if missing := s.run(chokedWorkerTime-TickInterval, firstAt(1, 0)); missing != nil {
