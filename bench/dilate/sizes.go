@@ -29,7 +29,7 @@ var shrunk = []string{
 }
 
 // These go by the number of workers: the model has its share of a prefix's requests, and the topology of 1,000.
-var shared = []string{"[pP]refix(Reads|Writes)", "gridFrom|gridAlwaysFrom", "?shortcutsUpTo", "?MachineRate"}
+var shared = []string{"?pointersPerSecond", "[pP]refix(Reads|Writes)", "gridFrom|gridAlwaysFrom", "?shortcutsUpTo", "?MachineRate"}
 
 // These are waits that grow with the ranks. The model waits as long as 1,000 would.
 var perRank = []string{"(reconnect|gap|rest|wait|deal|grace|hold|turn)PerRank"}

@@ -61,11 +61,11 @@ func (r *reader) add(p route.Pointer) {
 	r.mu.Lock()
 	r.waiting = append(r.waiting, p)
 	r.mu.Unlock()
-	select {
-	case r.woken <- struct{}{}:
-	default:
-	}
+	wake(r.woken)
 }
+
+// roomFor returns the memory that a range is counted with. Two always fit, however large.
+func (r *reader) roomFor(p route.Pointer) int64 { return min(p.Size, r.config.Memory/2) }
 
 func (r *reader) run(ctx context.Context, g *errgroup.Group, s store.Store) error {
 	senders, places := map[wire.Rank]sender{}, semaphore.NewWeighted(downloads)
@@ -90,7 +90,7 @@ func (r *reader) run(ctx context.Context, g *errgroup.Group, s store.Store) erro
 			this := sender{p.Peer.Incarnation, p.Number, make(chan struct{})}
 			senders[p.Peer.Rank] = this
 			// Room is taken in the order of the pointers, so no range waits for an earlier one that has none.
-			room := min(p.Size, r.config.Memory/2)
+			room := r.roomFor(p)
 			if err := errors.Join(r.memory.Acquire(ctx, room), places.Acquire(ctx, 1)); err != nil {
 				return context.Cause(ctx)
 			}
@@ -104,7 +104,7 @@ func (r *reader) run(ctx context.Context, g *errgroup.Group, s store.Store) erro
 				if err != nil || ctx.Err() != nil {
 					return err
 				}
-				return r.unpack(data, func() { r.memory.Release(room) })
+				return r.unpack(data, func(*wire.Frame) bool { return true }, func() { r.memory.Release(room) })
 			})
 		}
 	}
@@ -118,23 +118,30 @@ func (r *reader) fetch(ctx context.Context, s store.Store, p route.Pointer) ([]b
 	if p.Key == "" {
 		return p.Frames, nil
 	}
-	data, fate := make([]byte, p.Size), ""
-	switch err := store.ReadOwn(ctx, s, p.Key, data, p.Offset); {
-	case errors.Is(err, store.ErrNotFound):
-		fate = "gone"
-	case errors.Is(err, store.ErrShort), errors.Is(err, store.ErrUnreadable), err == nil && xxh3.Hash(data) != p.Sum:
-		fate = "corrupt"
-	case err != nil:
-		return nil, fmt.Errorf("exchanging through the store: %w", err)
-	}
+	data, fate, err := read(ctx, s, p)
 	switch {
+	case err != nil:
+		return nil, err
 	case r.countLosses(fate != "") >= mostLosses:
 		return nil, &LossError{s.URL(p.Key), fate}
 	case fate != "":
 		r.miss(p)
-		return nil, nil
 	}
 	return data, nil
+}
+
+// read returns a pointer's range, or else what has become of it.
+func read(ctx context.Context, s store.Store, p route.Pointer) (data []byte, fate string, _ error) {
+	data = make([]byte, p.Size)
+	switch err := store.ReadOwn(ctx, s, p.Key, data, p.Offset); {
+	case errors.Is(err, store.ErrNotFound):
+		return nil, "gone", nil
+	case errors.Is(err, store.ErrShort), errors.Is(err, store.ErrUnreadable), err == nil && xxh3.Hash(data) != p.Sum:
+		return nil, "corrupt", nil
+	case err != nil:
+		return nil, "", fmt.Errorf("exchanging through the store: %w", err)
+	}
+	return data, "", nil
 }
 
 // countLosses notes how a read has ended, and returns how often in a row objects have been lost.
@@ -149,8 +156,8 @@ func (r *reader) countLosses(lost bool) int {
 	return r.losses
 }
 
-// unpack delivers this rank's frames, and passes the others on. It has release called once data is no longer needed.
-func (r *reader) unpack(data []byte, release func()) error {
+// unpack delivers the wanted frames that are for this rank, and passes the others on. It has release called once data is no longer needed.
+func (r *reader) unpack(data []byte, wanted func(*wire.Frame) bool, release func()) error {
 	var users atomic.Int64
 	users.Store(1)
 	leave := func() {
@@ -164,6 +171,7 @@ func (r *reader) unpack(data []byte, release func()) error {
 		switch data = rest; {
 		case err != nil:
 			return err
+		case !wanted(&f):
 		case f.To.Rank != r.config.Self.Rank:
 			users.Add(1)
 			r.Send(f, leave)

@@ -5,7 +5,8 @@
 // checked for its job, round and incarnation like any other.
 //
 // The route promises what a link does: frames between two ranks keep their order while the workers on their way
-// stay the same, and if any may have been lost, both ends are told. journal/the-store-as-a-route.md has the alternatives.
+// stay the same, and if any may have been lost, both ends are told. Requests and replies may then also come twice.
+// journal/the-store-as-a-route.md has the alternatives.
 package storeroute
 
 import (
@@ -55,6 +56,9 @@ type Route struct {
 	turns   []*lane // that have frames, in the order of their turns
 	waiting int64   // bytes in all lanes
 	used    bool    // it has sent or heard anything
+	// orphans are deposits whose readers have failed. orphaned says that there may be some.
+	orphans  []deposit
+	orphaned chan struct{}
 	// lost has the ranks for Config.Lost, and left the functions of frames that have left. They are called without the lock.
 	lost []wire.Rank
 	left []func()
@@ -66,6 +70,7 @@ type lane struct {
 	queue    []queued
 	pointers uint64            // how many have been made
 	carried  map[flow]struct{} // all that has ever left on it
+	deposits []deposit
 }
 
 // flow is the sender and the receiver of a frame.
@@ -80,7 +85,7 @@ func (q *queued) size() int64 { return int64(wire.EnvelopeSize + len(q.Payload))
 
 // New returns a route that queues frames until it runs.
 func New(c Config) *Route {
-	r := &Route{config: c, graph: newGraph(c.Ranks), holders: make([]wire.Incarnation, c.Ranks), lanes: map[wire.Rank]*lane{}}
+	r := &Route{config: c, graph: newGraph(c.Ranks), holders: make([]wire.Incarnation, c.Ranks), lanes: map[wire.Rank]*lane{}, orphaned: make(chan struct{}, 1)}
 	r.holders[c.Self.Rank] = c.Self.Incarnation
 	r.out, r.in = newWriter(r), newReader(r)
 	return r
@@ -91,7 +96,16 @@ func (r *Route) Run(ctx context.Context, s store.Store) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return r.out.run(ctx, g, s) })
 	g.Go(func() error { return r.in.run(ctx, g, s) })
+	g.Go(func() error { return r.in.rescue(ctx, s) })
 	return g.Wait()
+}
+
+// wake tells a goroutine that there is work, unless it has yet to hear that.
+func wake(woken chan<- struct{}) {
+	select {
+	case woken <- struct{}{}:
+	default:
+	}
 }
 
 // do runs f under the lock, and then makes the calls that f has asked for.
@@ -136,7 +150,7 @@ func (r *Route) queue(q queued) {
 		r.turns = append(r.turns, l)
 	}
 	l.queue, r.waiting, r.used = append(l.queue, q), r.waiting+q.size(), true
-	r.out.wake()
+	wake(r.out.woken)
 }
 
 // Meet says that p holds its rank, unless a later incarnation is known to.
@@ -177,6 +191,7 @@ func (r *Route) divert(l *lane) {
 		r.waiting -= q.size()
 		r.queue(q)
 	}
+	r.orphan(l)
 	r.reportLosses(l)
 }
 

@@ -48,6 +48,7 @@ type object struct {
 
 // part is the frames that one lane has in an object.
 type part struct {
+	lane    *lane
 	pointer route.Pointer
 	frames  []queued
 	size    int64
@@ -70,13 +71,6 @@ func stored(parts []part) (size int64) {
 func newWriter(r *Route) *writer {
 	size := cmp.Or(float64(r.config.LinkRate), unknownRate) * max(objectTime, r.graph.pause(1, 0, 0)).Seconds()
 	return &writer{Route: r, woken: make(chan struct{}, 1), objectSize: max(min(int64(size), r.config.Memory/uploads), 1)}
-}
-
-func (w *writer) wake() {
-	select {
-	case w.woken <- struct{}{}:
-	default:
-	}
 }
 
 func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) error {
@@ -152,7 +146,7 @@ func (w *writer) cut() (parts []part) {
 			}
 		}
 		if len(w.turns) > 0 {
-			w.wake()
+			wake(w.woken)
 		}
 	})
 	return parts
@@ -174,7 +168,7 @@ func (w *writer) take(l *lane, attempt wire.Attempt) (p part) {
 	clear(l.queue[:n])
 	if l.queue = l.queue[n:]; len(p.frames) > 0 {
 		l.pointers++
-		p.pointer = route.Pointer{Peer: l.to, Number: l.pointers}
+		p.lane, p.pointer = l, route.Pointer{Peer: l.to, Number: l.pointers}
 	}
 	return p
 }
@@ -193,6 +187,7 @@ func (w *writer) pack(parts []part) *object {
 			offset := len(o.data)
 			o.data = appendFrames(o.data, p.frames)
 			p.pointer.Key, p.pointer.Offset, p.pointer.Size, p.pointer.Sum = key, int64(offset), p.size, xxh3.Hash(o.data[offset:])
+			w.noteDeposit(&p, o.written)
 		}
 		o.pointers = append(o.pointers, p.pointer)
 	}

@@ -168,8 +168,9 @@ func (m Model) workSeconds(phases []Phase) (total float64) {
 		if m.SharedStore {
 			seconds = max(seconds, n*(cpu+(read+written)*storeCPUPerByte)/float64(m.SharedCores))
 		}
-		if m.SlowStore {
-			reads, _ := m.exchangeRequests(p) // Its writes are fewer, and never the limit.
+		// The route through the store keeps to S3's limits in any store. Its writes are fewer, and never the limit.
+		reads, _ := m.exchangeRequests(p)
+		if seconds = max(seconds, n*reads/limits.PrefixReads); m.SlowStore {
 			seconds = max(seconds, n*(reads+float64(p.Requests))/limits.PrefixReads)
 			seconds = max(seconds, max(read, written)/(busyConnections*limits.ConnectionRate), float64(p.Requests)/min(limits.PrefixReads/n, rankReads))
 		}
