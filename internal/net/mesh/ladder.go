@@ -50,7 +50,7 @@ func (l *ladder) advance(p *peer) error {
 	if l.paths.mayBeOneWay(p) {
 		l.tunnels.awaitInvitation(p)
 	}
-	if l.routes.sparesForwarders(p) && !l.roster.self.couldLink(p) {
+	if l.routes.sparesForwarders(p) && l.roster.isHardToLink(p) {
 		l.tryTunnel(p)
 	}
 	if l.routes.multiHop(p) != nil || l.awaitHandshake(p) {
@@ -108,7 +108,7 @@ func (l *ladder) tryTunnel(p *peer) {
 // tunnelDue returns when to use a relay for p: at once if nothing else could ever
 // work, and otherwise when nothing else has for a while.
 func (l *ladder) tunnelDue(p *peer) moment {
-	if l.needsRelay(p) || l.routes.sparesForwarders(p) && !l.roster.self.couldLink(p) {
+	if l.needsRelay(p) || l.routes.sparesForwarders(p) && l.roster.isHardToLink(p) {
 		return l.now
 	}
 	since, activeAt := l.routes.waitingSince(p), l.routes.progressAt
@@ -133,7 +133,7 @@ func (l *ladder) isStranded(p *peer) bool {
 
 // tunnelDelay returns how long the better routes to p may take.
 func (l *ladder) tunnelDelay(p *peer) time.Duration {
-	if method := l.roster.plan(p).Method; method == punch.Impossible || method == punch.Spray || method == punch.Guess {
+	if l.roster.isHardToLink(p) {
 		return relayAfter + 2*sprayTime
 	}
 	return relayAfter

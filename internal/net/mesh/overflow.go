@@ -147,9 +147,10 @@ func slowness(l *link) string {
 	return slowWorker
 }
 
-// isLeftToRelays reports whether the roster shows that neither a link nor a forwarder will carry p's frames.
+// isLeftToRelays reports whether the roster shows that no forwarder will carry p's frames, and no link will soon. Where
+// cones are few, each has to guess the ports of many, which takes seconds. Every exchange would wait for the last of those pairs.
 func (o *overflow) isLeftToRelays(p *peer) bool {
-	return o.routes.crowded[p.axis] && !o.roster.self.couldLink(p)
+	return o.routes.crowded[p.axis] && o.roster.isHardToLink(p)
 }
 
 // judge returns why p's frames should go through the store, or "". With onlyBulk, that holds only while there are many.

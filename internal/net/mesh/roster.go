@@ -143,3 +143,9 @@ func (r *roster) checkWorker(name identity.Name, dialled *peer) error {
 	}
 	return nil
 }
+
+// isHardToLink reports whether a link to p takes guessing ports, if there can be one at all.
+func (r *roster) isHardToLink(p *peer) bool {
+	method := r.plan(p).Method
+	return method == punch.Impossible || method == punch.Spray || method == punch.Guess
+}

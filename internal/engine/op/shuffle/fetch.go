@@ -74,18 +74,19 @@ func (z Sizes) Fetching(buckets split.BucketSpan) int64 {
 // largestPage keeps a link busy for many round trips.
 const largestPage = mib
 
+// requestFor returns what all makers are first asked for some buckets.
+func (f *Filling) requestFor(buckets split.BucketSpan) request {
+	even, _ := f.Sizes.forReplies(buckets)
+	limit := min(even/int64(max(f.makers, 1)), largestPage)
+	return request{Fill: f.ID, Partition: uint16(buckets.From / place.Cut), Buckets: mask((1<<buckets.Rows() - 1) << (buckets.From % place.Cut)), Limit: uint32(limit)}
+}
+
 func (f *Filling) newFetch(buckets split.BucketSpan, each func(int64, []byte) error) *fetch {
-	makers, tiers := 0, 0
-	for _, morsels := range f.Morsels {
-		makers, tiers = makers+min(morsels, 1), max(tiers, morsels)
-	}
-	even, large := f.Sizes.forReplies(buckets)
-	limit := min(even/int64(max(makers, 1)), largestPage)
-	g := &fetch{Filling: f, each: each, giving: make(chan struct{}, 1), largeSize: large}
-	g.request = request{Fill: f.ID, Partition: uint16(buckets.From / place.Cut), Buckets: mask((1<<buckets.Rows() - 1) << (buckets.From % place.Cut)), Limit: uint32(limit)}
+	_, large := f.Sizes.forReplies(buckets)
+	g := &fetch{Filling: f, request: f.requestFor(buckets), each: each, giving: make(chan struct{}, 1), largeSize: large}
 	g.large = semaphore.NewWeighted(g.largeSize)
-	for range tiers {
-		siblings := f.asker.Group(f.Name, makers)
+	for range f.mostMorsels {
+		siblings := f.asker.Group(f.Name, f.makers)
 		siblings.Effort = f.remaking
 		g.tiers = append(g.tiers, tier{siblings, make(chan struct{})})
 	}

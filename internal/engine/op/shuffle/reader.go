@@ -77,6 +77,7 @@ func (f *Filling) Start() {
 		}
 		if len(own) > 0 {
 			f.startReader(true, own...)
+			f.makeOffers()
 		} else if f.next != nil {
 			f.cache.running.Go(f.next.Start)
 		}

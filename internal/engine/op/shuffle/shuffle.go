@@ -10,10 +10,11 @@
 //	reader.go   when a maker reads, and whom it waits for when it is out of room
 //	serve.go    a request for a page of pieces, and its reply
 //	fetch.go    all pages from all makers
-//	store.go    the same pieces in one all-to-all, for an exchange through the store
+//	offer.go    first pages that come unasked, where a trip takes long
 package shuffle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -105,7 +106,9 @@ type Exchange struct {
 	asker    *ask.Asker
 	cache    *Cache
 	fillings map[uint64]*Filling
-	last     *Filling // to be added
+	// first and last are as they were added.
+	first, last *Filling
+	offers      offers
 }
 
 // New returns a round's Exchange, which serves a's requests of kind ask.Fill. It works until ctx ends, which that of the cache's last one must have.
@@ -113,6 +116,7 @@ func New(ctx context.Context, a *ask.Asker, cache *Cache) *Exchange {
 	cache.beginRound()
 	x := &Exchange{ctx: ctx, asker: a, cache: cache, fillings: map[uint64]*Filling{}}
 	a.Handle(ask.Fill, x.serve)
+	a.Handle(ask.Offer, x.takeOffer)
 	return x
 }
 
@@ -120,6 +124,9 @@ func New(ctx context.Context, a *ask.Asker, cache *Cache) *Exchange {
 type Filling struct {
 	Fill
 	*Exchange
+	// So many ranks are the first makers of any morsels, and none of more than mostMorsels.
+	makers, mostMorsels int
+
 	next    *Filling
 	started sync.Once
 	refused atomic.Bool
@@ -135,7 +142,10 @@ type Filling struct {
 // When the rank has made its own morsels of one, it starts the next.
 func (x *Exchange) Add(fill Fill) *Filling {
 	f := &Filling{Fill: fill, Exchange: x}
-	if x.last != nil {
+	for _, morsels := range f.Morsels {
+		f.makers, f.mostMorsels = f.makers+min(morsels, 1), max(f.mostMorsels, morsels)
+	}
+	if x.first = cmp.Or(x.first, f); x.last != nil {
 		x.last.next = f
 	}
 	x.fillings[fill.ID], x.last = f, f
