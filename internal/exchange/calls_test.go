@@ -424,3 +424,22 @@ func TestARequestIsNotSentAgainWhileTheServerHasAnEarlierSending(t *testing.T) {
 		t.Errorf("the request is sent %d times, and the server had it after 3", len(slow))
 	}
 }
+
+func TestRequestsAndRepliesThatComeTwiceCountOnce(t *testing.T) {
+	job := servingJob(2)
+	caller, server := job[0], job[1]
+	call(caller, 1, []byte("a"))
+	request := caller.Frames[0]
+	settle(job...)
+	server.Receive(request, Sum(request.Payload))
+	handled := echoAll(server)
+	reply := server.Frames[0]
+	settle(job...)
+	call(caller, 1, []byte("b"))
+	server.Receive(request, Sum(request.Payload))
+	caller.Receive(reply, Sum(reply.Payload))
+	_, later := converse(job...)
+	if r := caller.Replies; handled != 1 || later != 1 || len(r) != 2 || string(r[1].Data) != "b" {
+		t.Errorf("%d and %d requests were handled, and the replies are %v", handled, later, r)
+	}
+}

@@ -43,6 +43,29 @@ func TestALateRouteIsWaitedForAsLongAsTheStoreWouldTake(t *testing.T) {
 	}
 }
 
+func TestWhereConesAreFewFramesDoNotWaitForPortsToBeGuessed(t *testing.T) {
+	for symmetric, want := range map[int]bool{2: false, 18: true} {
+		const ranks = 20
+		store := &Store{RoundTrip: time.Second, Using: func([]bool) {}}
+		n := it.Must(newNode(Config{Credential: it.New().WithRanks(ranks).Worker(testJob, 0, 1), Ranks: ranks, Store: store}, new(rendezvous.Client)))
+		t.Cleanup(n.shutDown)
+		for r := range wire.Rank(ranks) {
+			address := punch.Address{Public: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 1, byte(r)}), 1), NAT: punch.NAT{Mapping: punch.Cone}}
+			if int(r) >= ranks-symmetric {
+				address.NAT.Mapping = punch.Symmetric
+			}
+			n.onEntry(rendezvous.Entry{Peer: wire.Peer{Rank: r, Incarnation: 1}, Version: 1, Address: address})
+		}
+		n.overflow.weigh(false)
+		takes := func(to wire.Rank) bool {
+			return n.overflow.takes(n.roster.neighbour(to), &routedFrame{Frame: wire.Frame{Kind: wire.Request}})
+		}
+		if takes(ranks-1) != want || takes(1) {
+			t.Errorf("with %d symmetric, the store takes frames for one of those: %t, and for a cone: %t", symmetric, takes(ranks-1), takes(1))
+		}
+	}
+}
+
 func TestARouteThatCarriesOnlyGrantsIsGivenUpIfItNeverAnswers(t *testing.T) {
 	// leftAfter returns when frames of some kinds, sent in turn, first go through the store.
 	leftAfter := func(answers bool, kinds ...wire.Kind) time.Duration {

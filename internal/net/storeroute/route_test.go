@@ -247,7 +247,7 @@ func TestAThousandRanksStayWithinAPrefixsRequests(t *testing.T) {
 		}
 		for began := time.Now(); time.Since(began) < seconds*time.Second+RoundTrip(ranks); {
 			time.Sleep(time.Second)
-			if reads, writes := j.reads.Swap(0), j.writes.Swap(0); reads > limits.PrefixReads || writes > limits.PrefixWrites/3 {
+			if reads, writes := j.reads.Swap(0), j.writes.Swap(0); reads > limits.PrefixReads || writes > limits.PrefixWrites/2 {
 				t.Errorf("%d reads and %d writes in a second", reads, writes)
 			}
 		}
@@ -405,4 +405,61 @@ func TestAFrameWaitsForAnEarlierOneWhoseReadStalls(t *testing.T) {
 			t.Errorf("%d frames have come, and the first is not the earliest", len(got))
 		}
 	})
+}
+
+func TestRanksThatAllBeginAtOnceStayWithinAPrefixsReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ranks = 1000
+		j := newJob(t, ranks)
+		for from, w := range j.workers {
+			for n := range wire.Rank(w.graph.degree) {
+				if to := (w.Rank*wire.Rank(w.graph.degree) + n) % ranks; to != w.Rank {
+					j.send(wire.Rank(from), to, 0, 10)
+				}
+			}
+		}
+		if time.Sleep(time.Second / 2); j.reads.Load() == 0 || j.reads.Load() > limits.PrefixReads {
+			t.Errorf("%d reads at once", j.reads.Load())
+		}
+	})
+}
+
+func TestCallsThatWereLeftForAFailedWorkerArriveWithoutBeingSentAgain(t *testing.T) {
+	const ranks, from, to = 70, 3, 5
+	between := newGraph(ranks).next(from, to)
+	replace := func(j *job) { j.start(wire.Peer{Rank: between, Incarnation: 2}) }
+	avoid := func(j *job) {
+		for _, w := range j.workers {
+			w.Avoid([]wire.Rank{between})
+		}
+	}
+	for name, c := range map[string]struct {
+		after time.Duration
+		news  []func(*job)
+		want  int
+	}{
+		"it is replaced":               {rescueTime / 2, []func(*job){replace}, 2},
+		"it is absent, then replaced":  {rescueTime / 2, []func(*job){avoid, replace}, 2},
+		"the object is being written":  {10 * time.Millisecond, []func(*job){replace}, 2},
+		"it has long had time to pass": {2 * rescueTime, []func(*job){replace}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			j := newJob(t, ranks)
+			j.workers[between].stop()
+			sender := j.workers[from]
+			for _, kind := range []wire.Kind{wire.Request, wire.Reply, wire.Query} {
+				for _, receiver := range []wire.Rank{to, between} {
+					sender.Send(wire.CallFrame{Kind: kind, Payload: []byte("four")}.Frame().Addressed(7, sender.Peer, j.workers[receiver].Peer), nil)
+				}
+			}
+			time.Sleep(c.after)
+			for _, tell := range c.news {
+				tell(j)
+			}
+			j.settle()
+			if got := j.workers[to].frames; len(got) != c.want || len(j.workers[between].frames) > 0 || !slices.Contains(sender.lost, to) {
+				t.Errorf("%s: %d frames have come, and the sender has heard of losses with %v", name, len(got), sender.lost)
+			}
+		})
+	}
 }

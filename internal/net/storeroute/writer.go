@@ -135,11 +135,13 @@ func (w *writer) isFull() bool {
 func (w *writer) cut() (parts []part) {
 	attempt := w.config.Attempt()
 	w.do(func() {
-		for size := int64(0); size < w.objectSize && len(w.turns) > 0; {
+		for size, reads := int64(0), 0; size < w.objectSize && reads < w.graph.readsPerObject() && len(w.turns) > 0; {
 			l := w.turns[0]
 			w.turns = w.turns[1:]
 			if p := w.take(l, attempt); len(p.frames) > 0 {
-				parts, size = append(parts, p), size+p.size
+				if parts, size = append(parts, p), size+p.size; !p.fitsInPointer() {
+					reads++
+				}
 			}
 			if len(l.queue) > 0 {
 				w.turns = append(w.turns, l)

@@ -122,21 +122,21 @@ func (m Model) TransferTime(phases []Phase) time.Duration {
 }
 
 // exchangeRequests returns those that a rank makes to exchange through the store. At each hop of each all-to-all it writes
-// an object, and reads a range from every rank that sends to it. Each further object is one more of both.
+// an object or a few, and reads a range from every rank that sends to it. Each further object is one more of both.
 func (m Model) exchangeRequests(p Phase) (reads, writes float64) {
 	if !m.ViaStore || m.Ranks == 1 {
 		return 0, 0
 	}
 	const objectSize = 8 << 20 // a tenth of a second of Lambda's link
-	_, senders := storeroute.Shape(m.Ranks)
+	_, senders, objects := storeroute.Shape(m.Ranks)
 	further := float64(p.Exchanged) / objectSize
-	return m.hops() * (float64(p.AllToAlls*senders) + further), m.hops() * (float64(p.AllToAlls) + further)
+	return m.hops() * (float64(p.AllToAlls*senders) + further), m.hops() * (float64(p.AllToAlls)*objects + further)
 }
 
 func (m Model) hops() float64 {
 	switch {
 	case m.ViaStore:
-		hops, _ := storeroute.Shape(m.Ranks)
+		hops, _, _ := storeroute.Shape(m.Ranks)
 		return float64(hops)
 	case m.Grid:
 		return 2

@@ -89,8 +89,15 @@ func TestTheBurstIsSpentOnceAndRefillsWhileTheLinkIsIdle(t *testing.T) {
 func TestAnExchangeThroughTheStoreWaitsAndPaysForItsRequests(t *testing.T) {
 	work := Work{Rounds: 1, Phases: []Phase{{AllToAlls: 7, Exchanged: 1}}}
 	direct, stored := Model{Limits: lambda, Ranks: 1000, Grid: true}.Job(work), Model{Limits: lambda, Ranks: 1000, Grid: true, ViaStore: true}.Job(work)
-	// Each all-to-all takes 20,000 reads, of which S3 answers 5,500 a second, and 5,000 writes.
-	if dollars := stored.S3 - direct.S3; stored.WorkSeconds < 25 || stored.WorkSeconds > 45 || direct.WorkSeconds > 1 || dollars < 0.23 || dollars > 0.24 {
+	// Each all-to-all takes 30,000 reads, of which S3 answers 5,500 a second, and 10,000 writes.
+	if dollars := stored.S3 - direct.S3; stored.WorkSeconds < 38 || stored.WorkSeconds > 58 || direct.WorkSeconds > 1 || dollars < 0.43 || dollars > 0.44 {
 		t.Errorf("it takes %.0f s, against %.0f, and $%.2f more", stored.WorkSeconds, direct.WorkSeconds, dollars)
+	}
+}
+
+func TestAnExchangeThroughAQuickStoreStillKeepsTheRoutesPace(t *testing.T) {
+	work := Work{Rounds: 1, Phases: []Phase{{AllToAlls: 7, Exchanged: 1}}}
+	if seconds := (Model{Ranks: 1000, Grid: true, ViaStore: true}).Job(work).WorkSeconds; seconds < 38 {
+		t.Errorf("it takes %.0f s", seconds)
 	}
 }

@@ -42,6 +42,10 @@ func (w *world) drawKeys(r *rand.Rand) {
 }
 
 func TestEveryBucketGetsItsRowsOnceWhoeverIsSlowOrDeadAndHoweverLittleRoomThereIs(t *testing.T) {
+	checkDrawnWorlds(t, 0)
+}
+
+func checkDrawnWorlds(t *testing.T, roundTrip time.Duration) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -49,6 +53,7 @@ func TestEveryBucketGetsItsRowsOnceWhoeverIsSlowOrDeadAndHoweverLittleRoomThereI
 				r := rand.New(rand.NewPCG(seed, 0))
 				w := newWorld(t, 1+r.IntN(9), 1+r.IntN(5), 5+r.IntN(1500), []float64{0, 0.2, 1, 20}[r.IntN(4)])
 				w.Set.Side, w.Set.KeepsNull, w.Sizes.Compress, w.KeysOnly = skew.Side(r.IntN(2)), r.IntN(2) == 0, r.IntN(2) == 0, r.IntN(8) == 0
+				w.roundTrip = roundTrip
 				w.drawKeys(r)
 				w.begin()
 				var away []int

@@ -34,6 +34,7 @@ type world struct {
 	keys       []int64 // by row. Every 13th row is rejected
 	morselRows int
 	batchTime  time.Duration
+	roundTrip  time.Duration // that the ranks are told of
 	ranks      []*rank
 	opened     atomic.Int64 // morsels
 	reread     atomic.Int64 // rows
@@ -196,6 +197,7 @@ func (w *world) begin() {
 		if r.diedAt.Load() == nil {
 			r.ctx, r.end = context.WithTimeout(w.Context(), 10*time.Minute)
 			r.asker = ask.New(r)
+			r.asker.Latency = func() time.Duration { return w.roundTrip }
 			r.filling = New(r.ctx, r.asker, r.cache).Add(w.Fill)
 		}
 	}
