@@ -32,8 +32,8 @@ import (
 // maxTakeovers is how often Run tries for the log's next entry while others take it first.
 const maxTakeovers = 20
 
-// Storing the report and tidying are optional, so they get little time: the store
-// may be the reason why the job failed.
+// Storing the report and tidying are optional, so they get little time without an answer:
+// the store may be the reason why the job failed.
 const (
 	reportTimeout = time.Second
 	tidyTimeout   = 5 * time.Second
@@ -162,10 +162,8 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 		setStatus(r, err)
 	}
 	if r.Status != report.Refused {
-		tidyCtx, cancel := context.WithTimeout(ctx, tidyTimeout)
-		defer cancel()
 		stored := *r // in case the tidying is left behind
-		watchdog.Wait(tidyCtx, func() { c.tidy(tidyCtx, d.owner, &stored, err) })
+		c.whileTidying(interrupted, err, func(ctx context.Context) { c.tidy(ctx, d.owner, &stored, err) })
 	}
 	stopAnnouncing()
 	r.TidySeconds = time.Since(ended).Seconds()
@@ -199,6 +197,23 @@ func giveBack(ctx context.Context, o *location.Owner, log *joblog.History, r rep
 		return fmt.Errorf("%s; the job keeps its output location, so another needs --overwrite (%s)", refused.Error(), err.Error())
 	}
 	return refused
+}
+
+// whileTidying waits for the tidying of a job that has ended with result. A large job can leave many thousands of objects, which nobody
+// else would remove. So after a success it goes on for as long as the store answers, and for tidyTimeout after ctx has ended.
+// A standby gets only that much, since the command waits for its news, and then tidies up itself.
+func (c *Coordinator) whileTidying(ctx context.Context, result error, tidy func(context.Context)) {
+	tidying, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	hurry := func() { time.AfterFunc(tidyTimeout, cancel) }
+	defer context.AfterFunc(ctx, hurry)()
+	if result != nil || c.Config.Succeeds != 0 {
+		hurry()
+	}
+	_, _ = watchdog.Run(tidying, "tidying", tidyTimeout, func(ctx context.Context) (any, error) {
+		tidy(ctx)
+		return nil, nil
+	})
 }
 
 // tidy stores the report of a job that has ended with result, and removes what is no longer needed.

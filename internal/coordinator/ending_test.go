@@ -16,6 +16,7 @@ import (
 	it "lockstep/internal/proto/identity/identitytest"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/report"
+	"lockstep/internal/watchdog"
 	"lockstep/store"
 )
 
@@ -150,5 +151,35 @@ func TestASlowStoreStillGetsTheStopOfAJobWithStandbys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { c.tidy(t.Context(), owner, &report.Report{}, errors.New(machine.Interruption)) })
 	if !puts.stored {
 		t.Error("the report was given up")
+	}
+}
+
+func TestTheTidyingOfASuccessGoesOnWhileTheStoreAnswers(t *testing.T) {
+	const answers = time.Minute
+	for name, c := range map[string]struct {
+		result          error
+		succeeds        int
+		interrupt, want time.Duration
+	}{
+		"a success":      {interrupt: time.Hour, want: answers + tidyTimeout},
+		"an interrupted": {interrupt: time.Second, want: time.Second + tidyTimeout},
+		"a standby's":    {succeeds: 1, interrupt: time.Hour, want: tidyTimeout},
+		"a failure":      {result: errors.New("failed"), interrupt: time.Hour, want: tidyTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), c.interrupt)
+			defer cancel()
+			began := time.Now()
+			(&Coordinator{Config: Config{Succeeds: c.succeeds}}).whileTidying(ctx, c.result, func(ctx context.Context) {
+				for ; ctx.Err() == nil; time.Sleep(time.Second / 8) {
+					if time.Since(began) <= answers {
+						watchdog.Feed(ctx)
+					}
+				}
+			})
+			if took := time.Since(began); (took - c.want).Abs() > time.Second/4 {
+				t.Errorf("%s: it took %v", name, took)
+			}
+		})
 	}
 }
