@@ -68,8 +68,9 @@ type Route struct {
 type lane struct {
 	to       wire.Peer
 	queue    []queued
-	pointers uint64            // how many have been made
-	carried  map[flow]struct{} // all that has ever left on it
+	pointers uint64 // how many have been made
+	// carried has all flows that have ever left on it, and whether any of their frames were of a stream.
+	carried  map[flow]bool
 	deposits []deposit
 }
 
@@ -143,7 +144,7 @@ func (r *Route) queue(q queued) {
 	next.Incarnation = r.holders[next.Rank]
 	l := r.lanes[next.Rank]
 	if l == nil {
-		l = &lane{to: next, carried: map[flow]struct{}{}}
+		l = &lane{to: next, carried: map[flow]bool{}}
 		r.lanes[next.Rank] = l
 	}
 	if len(l.queue) == 0 {
@@ -183,7 +184,8 @@ func (r *Route) Avoid(ranks []wire.Rank) {
 	})
 }
 
-// divert queues a lane's frames again, and reports what it has carried as lost.
+// divert queues a lane's frames again, and reports what it has carried as lost. For calls that it has rescued,
+// that waits until they should have ended. Their ends would otherwise ask about them, and send many again.
 func (r *Route) divert(l *lane) {
 	frames := l.queue
 	l.queue = nil
@@ -192,7 +194,21 @@ func (r *Route) divert(l *lane) {
 		r.queue(q)
 	}
 	r.orphan(l)
-	r.reportLosses(l)
+	var later []flow
+	for f, hasStream := range l.carried {
+		if hasStream || f.to == l.to.Rank {
+			r.reportLoss(f)
+		} else {
+			later = append(later, f)
+		}
+	}
+	time.AfterFunc(2*r.graph.oneWay(1), func() {
+		r.do(func() {
+			for _, f := range later {
+				r.reportLoss(f)
+			}
+		})
+	})
 }
 
 // Reconnected says that pointers to and from the worker may have been lost with its connection to the coordinator.

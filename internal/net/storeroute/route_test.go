@@ -456,6 +456,12 @@ func TestCallsThatWereLeftForAFailedWorkerArriveWithoutBeingSentAgain(t *testing
 			for _, tell := range c.news {
 				tell(j)
 			}
+			time.Sleep(RoundTrip(ranks) - time.Millisecond)
+			j.locked(func() {
+				if slices.Contains(sender.lost, to) {
+					t.Errorf("%s: a loss is reported before the calls can have ended", name)
+				}
+			})
 			j.settle()
 			if got := j.workers[to].frames; len(got) != c.want || len(j.workers[between].frames) > 0 || !slices.Contains(sender.lost, to) {
 				t.Errorf("%s: %d frames have come, and the sender has heard of losses with %v", name, len(got), sender.lost)

@@ -162,7 +162,8 @@ func (w *writer) take(l *lane, attempt wire.Attempt) (p part) {
 		switch w.waiting -= q.size(); {
 		case q.To.Incarnation >= w.holders[q.To.Rank] && (q.Kind == wire.Loss || !q.Attempt.Before(attempt)):
 			p.frames, p.size = append(p.frames, q), p.size+q.size()
-			l.carried[flow{q.From.Rank, q.To.Rank}] = struct{}{}
+			f := flow{q.From.Rank, q.To.Rank}
+			l.carried[f] = l.carried[f] || q.Kind == wire.Offer || q.Kind == wire.Grant || q.Kind == wire.Data
 		case q.left != nil:
 			w.left = append(w.left, q.left)
 		}

@@ -20,7 +20,7 @@ func (l *Lookup) Serve(ctx context.Context, from int, data []byte) ([]byte, erro
 		return nil, fmt.Errorf("reading rank %d's request: %w", from, err)
 	}
 	r, err := reply{trailer: trailer{Status: declined}}, error(nil)
-	if !l.Newcomer || q.Insists || !l.Buckets.Awaits(q.buckets()) {
+	if !l.leavesToOthers(&q) {
 		err = l.answer(ctx, from, &q, func(page reply) bool {
 			r = page
 			return false
@@ -30,6 +30,12 @@ func (l *Lookup) Serve(ctx context.Context, from int, data []byte) ([]byte, erro
 		return nil, err
 	}
 	return r.marshal()
+}
+
+// leavesToOthers reports whether second servers would be sooner. Where trips are long they never are: it would take one to decline,
+// one to ask them, and one more to tell this rank the keys afterwards.
+func (l *Lookup) leavesToOthers(q *request) bool {
+	return l.Newcomer && !q.Insists && l.Asker.Latency() < ask.Patience && l.Buckets.Awaits(q.buckets())
 }
 
 // answer sets the flags of a request's keys, and yields the pages of its answer. They depend on the request
