@@ -18,4 +18,4 @@ Behind a proxy that replaces the `Server` header, a job passed its recheck, and 
 
 **Tests.** `TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready` and `TestAServerThatIsKnownToReplaceAPartGetsItsHedge` in `store/internal/s3store`.
 
-**What may be left.** A part that got status 500 is taken to be possibly stored only if the server names itself SeaweedFS. Taking it so for every unknown server failed jobs in an outage of 500s. So behind a proxy that replaces `Server`, such a part is sent again. A review found that by reading, and could not make it lose a file, which also takes two overlapping completions.
+**Later.** A part was still sent again after [the store's own 503, or its 500 behind a proxy](seaweedfs-stores-a-part-that-it-has-failed.md).

@@ -2,6 +2,7 @@ package s3store
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,9 +11,11 @@ import (
 
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"lockstep/internal/lazy"
 	"lockstep/store/contract"
 	"lockstep/store/internal/backend"
 )
@@ -25,8 +28,14 @@ type flaws struct {
 	// SeaweedFS keeps every copy of a part, and a completion deletes all but the newest that it sees. If a copy lands
 	// between the two, the second deletes what the first publishes. Any server that we do not know may be that one.
 	keepsCopies bool
-	// Its gateway may also answer 500 to a part that its filer goes on to store.
+	// Its gateway may also answer 500 or 503 to a part that its filer goes on to store, perhaps with its bytes deleted.
 	failsEarly bool
+}
+
+// mayKeep reports whether the server may store a part that it has got whole, though the request has ended with an error of the SDK.
+func (f flaws) mayKeep(err error) bool {
+	answer, isAnswered := errors.AsType[smithy.APIError](err)
+	return mayHaveActed(err) || f.failsEarly && isAnswered && slices.Contains([]string{"InternalError", "ServiceUnavailable"}, answer.ErrorCode())
 }
 
 // errPartUnanswered has the file written anew, as another upload.
@@ -73,7 +82,10 @@ func isMinIOs(id string) bool {
 	return err == nil && contract.IsUUID(deployment) && contract.IsUUID(upload)
 }
 
+// isSeaweedFSs knows its uploads behind a proxy too. Their ids are the SHA-1 of the key, and in later releases a UUID.
+var isSeaweedFSs = lazy.Compile(`^[0-9a-f]{40}(_[0-9a-f]{32})?$`).MatchString
+
 func (b *Bucket) flawsOf(reply http.Header, id string) flaws {
 	replacesParts := b.isAmazons || isNamed(reply, "amazons3") || isTried(reply) || isMinIOs(id)
-	return flaws{emptiesObjects: isLocalStack(reply), keepsCopies: !replacesParts, failsEarly: isNamed(reply, "seaweedfs")}
+	return flaws{emptiesObjects: isLocalStack(reply), keepsCopies: !replacesParts, failsEarly: isNamed(reply, "seaweedfs") || isSeaweedFSs(id)}
 }

@@ -75,6 +75,36 @@ func TestSeaweedFSIsNeverSentAPartThatItMayHaveAlready(t *testing.T) {
 	}
 }
 
+func TestSeaweedFSsOwnFailureOfAPartIsNoRefusalUnderAnyName(t *testing.T) {
+	const hash, random = "e01261864a1a872e2bd074b9baaba73e59f34f06", "_01a3012a041a735fa69f226b1eff419c"
+	for server, id := range map[string]string{"SeaweedFS 30GB 4.53": "id", "nginx": hash + random, "": hash} {
+		for code, first := range map[string]struct {
+			status int
+			sent   int64
+		}{"InternalError": {500, 1}, "ServiceUnavailable": {503, 1}, "SlowDown": {503, 2}} {
+			synctest.Test(t, func(t *testing.T) {
+				var parts atomic.Int64
+				b := serverWith("Server", server, func(r *http.Request, reply *http.Response) error {
+					if r.URL.Query().Has("uploads") {
+						reply.Body = io.NopCloser(strings.NewReader("<Result><UploadId>" + id + "</UploadId></Result>"))
+					} else if r.URL.Query().Has("partNumber") && parts.Add(1) == 1 {
+						failure, _ := errorOf(first.status, code)
+						*reply = *failure
+						reply.Header = http.Header{"X-Amz-Request-Id": {"1"}}
+					}
+					return nil
+				})
+				upload, _ := b.Stage(t.Context(), "new")
+				_, _ = upload.Write(someRows)
+				_, err := upload.Finish()
+				if time.Sleep(time.Minute); parts.Load() != first.sent || errors.Is(err, contract.ErrNotFound) != (first.sent == 1) {
+					t.Errorf("after %s from %q, the part was sent %d times, and the upload has ended with %v", code, server, parts.Load(), err)
+				}
+			})
+		}
+	}
+}
+
 func TestAServerThatIsKnownToReplaceAPartGetsItsHedge(t *testing.T) {
 	minIOs := base64.RawURLEncoding.EncodeToString([]byte(uuid + "." + uuid + "x1700000000000000000"))
 	for server, id := range map[string]string{"AmazonS3": "id", "MinIO": "id", "VERSITYGW": "id", "nginx": minIOs} {

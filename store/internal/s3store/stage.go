@@ -118,7 +118,7 @@ func (m *multipart) Write(ctx context.Context, p backend.Part) error {
 		out, err := b.api.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: &b.name, Key: b.object(m.key), UploadId: &m.id, PartNumber: number, Body: request.Body(w, p.Data), ChecksumCRC32: sum,
 		}, unsigned)
-		if (mayHaveActed(err) || m.failsEarly && errors.Is(classify(err), errInternal)) && w.Progress().Bytes >= request.TotalSize(p.Data) {
+		if m.mayKeep(err) && w.Progress().Bytes >= request.TotalSize(p.Data) {
 			m.hasLatePart.Store(true)
 		}
 		return out, err
