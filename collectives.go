@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/exchange"
 	"lockstep/internal/net/route"
+	"lockstep/internal/leftover"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/watchdog"
@@ -236,6 +237,7 @@ func (r *Round) ServeConfined(h func(ctx context.Context, from Rank, request []b
 
 func handlerOf(h func(context.Context, Rank, []byte) ([]byte, error)) exchange.Handler {
 	return func(ctx context.Context, from wire.Rank, request []byte) ([]byte, error) {
+		leftover.Disown()
 		return h(ctx, Rank(from), request)
 	}
 }

@@ -68,6 +68,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 
 - [staging-output](staging-output.md): output waits in unfinished uploads, so that no worker can make a file appear.
 - [fenced-removals](fenced-removals.md): a delete passes a fence that is opened before the look, and only a job that follows an interrupted one waits.
+- [goroutines-that-a-step-leaves](goroutines-that-a-step-leaves.md): a round does not end while a goroutine of its step has the `Round`; profiler labels and a weak pointer tell.
 - [whose-location](whose-location.md): a claim fences a job whose log was deleted, and the chains of requests at a job's two ends.
 - [other-stores](other-stores.md): on MinIO a job leaves an inventory of its uploads, and a claim names the one before it.
 - [each-buckets-own-way](each-buckets-own-way.md): the coordinator learns each region for the workers, and no credentials or payment are guessed.

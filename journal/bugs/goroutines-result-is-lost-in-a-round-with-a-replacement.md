@@ -8,10 +8,13 @@ If a round served calls and had lost a worker, a goroutine's late file or save w
 
 **Fix.** The worker counts its requests. If no handler has run since the step returned, the result is a goroutine's, and fails the job.
 
-**Still open.** Two cases, both of a step that leaves a goroutine running. After the commit nothing can fail the job. And if a handler has run after the step too, while a round with a replacement is saved, the two cannot be told apart. A late `Output` or `Commit` returns an error in both.
+**Second fix.** Two cases were left: after the commit nothing can fail the job, and beside a late handler the two cannot be told apart. We had reasoned that a worker cannot know of a step's goroutines. [It can](../goroutines-that-a-step-leaves.md), and its round now does not end while one could make a result.
 
-**Reasoned, and not built.** To hold the commit back until goroutines have ended: a worker cannot know of them. To fail for the second case: that ends sound jobs whose replacement replays a call, as an earlier try did.
+**Still open.** Code that the step has not left running, and that is started later with its `Round`: by a timer, from a pool of a library or of an earlier step, or by waking an idle goroutine of a step that serves. A late `Output` or `Commit` returns an error.
+When the step returns, a timer that will use the `Round` and a variable that merely keeps it look alike: the `Round` is reachable, and nothing runs. The second is a right program, so it may be neither failed nor waited for without end.
+
+**Not built.** To fail for any late result beside a handler: that ends sound jobs whose replacement replays a call, as an earlier try did.
 
 **Cost.** Two counters.
 
-**Tests.** `TestALateResultIsAGoroutinesIfNoHandlerHasRunSinceTheStep` in `internal/worker`. `TestGapAGoroutinesFileAfterTheCommitDoesNotFailTheJob` in `test/api` shows what is open.
+**Tests.** `TestALateResultIsAGoroutinesIfNoHandlerHasRunSinceTheStep` in `internal/worker`, and `TestAGoroutinesFileFailsTheJobHoweverLateItComes` in `test/api`. `TestGapATimersFileAfterTheCommitDoesNotFailTheJob` there shows what is open.

@@ -2,12 +2,14 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"lockstep"
+	"lockstep/input"
 	"lockstep/locksteptest"
 )
 
@@ -94,19 +96,79 @@ func TestAGoroutinesSaveInALaterRoundFailsTheJob(t *testing.T) {
 	}
 }
 
+func TestAGoroutinesFileFailsTheJobHoweverLateItComes(t *testing.T) {
+	for name, wait := range map[string]func(context.Context){
+		"once its context has ended": func(ctx context.Context) { <-ctx.Done() },
+		"after long work":            func(context.Context) { time.Sleep(2 * time.Second) },
+	} {
+		for _, isDeclared := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", with inputs ", isDeclared), func(t *testing.T) {
+				t.Parallel()
+				refused := make(chan error, 1)
+				program := calling(1, func(ctx context.Context, r *lockstep.Round) error {
+					go func() {
+						wait(ctx)
+						_, err := r.Output(context.WithoutCancel(ctx), ".txt")
+						refused <- err
+					}()
+					return nil
+				})
+				if isDeclared {
+					program = input.Declare(program, func([]byte) []string { return nil })
+				}
+				_, err := locksteptest.Run(t, program, locksteptest.Options{Ranks: 1}).Wait()
+				if <-refused == nil {
+					t.Error("the goroutine was given a file")
+				}
+				if err == nil || !strings.Contains(err.Error(), "have the step wait for its goroutines") {
+					t.Errorf("the job ended with %v", err)
+				}
+			})
+		}
+	}
+}
+
+// Ranks 0 to 2 have finished when rank 3 calls.
+func TestAHandlerStillHasItsStepsGoroutine(t *testing.T) {
+	_, err := locksteptest.Run(t, calling(2, func(ctx context.Context, r *lockstep.Round) error {
+		replies := make(chan []byte)
+		go func() {
+			for {
+				select {
+				case replies <- fmt.Append(nil, r.Number()):
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+		r.Serve(func(context.Context, lockstep.Rank, []byte) ([]byte, error) { return <-replies, nil })
+		if r.Rank() < 3 {
+			return nil
+		}
+		if err := await(ctx, func() bool { return r.Unfinished() == 1 }); err != nil {
+			return err
+		}
+		_, err := r.Call(ctx, 0, nil)
+		return err
+	}), locksteptest.Options{Ranks: 4}).Wait()
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 // The job should fail, as it does before its commit. This known issue is expected to show.
-func TestGapAGoroutinesFileAfterTheCommitDoesNotFailTheJob(t *testing.T) {
+func TestGapATimersFileAfterTheCommitDoesNotFailTheJob(t *testing.T) {
+	var timer *time.Timer
 	refused := make(chan error, 1)
 	_, err := locksteptest.Run(t, calling(1, func(ctx context.Context, r *lockstep.Round) error {
-		go func() {
-			<-ctx.Done()
+		timer = time.AfterFunc(time.Hour, func() {
 			_, err := r.Output(context.WithoutCancel(ctx), ".txt")
 			refused <- err
-		}()
+		})
 		return nil
 	}), locksteptest.Options{Ranks: 1}).Wait()
-	if <-refused == nil {
-		t.Error("the goroutine was given a file")
+	if timer.Reset(0); <-refused == nil {
+		t.Error("the timer was given a file")
 	}
 	if err != nil {
 		t.Errorf("this gap has closed, so take it off the known issues: %v", err)

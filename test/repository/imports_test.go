@@ -34,7 +34,7 @@ var layers = [][]string{
 	{"internal/net/mesh", "internal/joblog", "internal/python/library"},
 	{"internal/net/rendezvous", "internal/net/relay", "internal/net/heal", "internal/net/storeroute", "internal/report"},
 	{"internal/net/punch", "internal/net/listener", "internal/net/tunnel", "internal/net/route"},
-	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "internal/exactjson", "store"},
+	{"internal/proto/identity", "internal/report/event", "internal/net/socket", "internal/exactjson", "internal/leftover", "store"},
 	{"internal/proto/wire", "internal/awserror", "internal/backlog", "internal/build", "internal/collector", "internal/limits", "internal/net/descriptors", "internal/proc", "internal/spent", "internal/watchdog", "python", "deploy"},
 	{"internal/value", "internal/lazy"},
 }
