@@ -34,5 +34,5 @@ The table and a filter do all that a list did, with the same files skipped. The 
 ## What it gives up
 
 - A job that replaced a table from a fresh list of its files was right, and is refused now.
-- An old list of outside files that the table once imported, and no longer has, overwrites it like any other source. We used to refuse that while the history remembered the files. So the same call passed or failed by the age of a snapshot. The replaced rows stay in the history.
+- An old list of outside files that the table once imported overwrites it like any other source, once the history has forgotten them. At first it did so at any time, so that no call would pass or fail by the age of a snapshot, but [that lost rows which we could keep](bugs/stale-list-still-drops-another-writers-rows.md). The replaced rows stay in the history.
 - Rows that the caller has read into memory cannot be traced, and never could. `result.dataset()` of an Iceberg table with a dot in a name is in memory, so it carries the names of its files.

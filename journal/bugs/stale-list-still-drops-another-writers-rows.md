@@ -18,4 +18,11 @@ An overwrite from an old list of a table's files still removed a later commit's 
 
 **Cost.** An overwrite from a list that leaves out files on purpose fails, and only after its job has run. Give the table and a filter. A list of outside files has all of an Iceberg target's data manifests read once.
 
-**Later.** These checks gave way to [one rule](../overwrite-from-the-table-itself.md): a table's files are refused before the job. What was open still is, as `test_an_old_list_of_imported_files_replaces_no_later_commit` shows.
+**Later.** These checks gave way to [one rule](../overwrite-from-the-table-itself.md): a table's files are refused before the job. That rule knew only live files and the table's directory, so an old list of imported files dropped later commits again, even while the history showed them.
+
+**Third fix.** The rule now takes in the files that the history shows: in Iceberg those of any snapshot, also one that was rolled back, and in Delta those of version 0, which a shallow clone begins with. They are allowed only if the table is empty, which is the way on that the refusal names.
+Such a commit is noted, and the history is not searched beyond it, so a table can be made from that source every night. We did not take an empty snapshot for that sign: pyiceberg's own overwrite makes one on its way.
+The same call is refused or not by whether the history has expired, for which we had dropped this check. But a refusal while we can know is better than a loss in both cases.
+
+It costs an overwrite from paths the manifests of the oldest snapshot, and those that other writers have added. Our own commits import nothing, so theirs are not read. In Delta it loads version 0.
+`test_an_old_list_of_imported_files_replaces_no_later_commit` and the three that follow it hold this. What the table has forgotten stays open, as above: `test_a_list_of_imported_files_that_the_table_has_forgotten_replaces_no_later_commit`.

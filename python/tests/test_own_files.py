@@ -2,6 +2,7 @@
 
 import contextlib
 import glob
+import json
 import os
 import threading
 from pathlib import Path
@@ -125,11 +126,64 @@ def test_a_table_is_remade_from_files_that_it_has_imported_once_it_is_emptied(im
         assert by_k(importer.read()) == by_k(ROWS)
 
 
+LEAVINGS = {
+    "replaced": lambda lake: lake.load().overwrite(OTHER),
+    "replaced, and the import has expired": lambda lake: (copy_own(lake), lake.forget_history()),
+    "emptied, and filled by another job": lambda lake: (lake.load().delete(), copy(OTHER, lake.load(), mode="overwrite")),
+    "rewritten by a job": lambda lake: copy_own(lake),
+}
+
+
+def copy_own(lake):
+    copy(lake.load(), lake.load(), mode="overwrite")
+
+
+@pytest.mark.parametrize("leaving", LEAVINGS)
+def test_an_old_list_of_imported_files_replaces_no_later_commit(importer, leaving):
+    old_list = importer.files()
+    LEAVINGS[leaving](importer)
+    refuses(importer, old_list)
+    refuses(importer, "source", mode="replace-partitions")
+
+
+def test_a_file_whose_import_was_rolled_back_replaces_no_later_commit(importer):
+    before = importer.version()
+    pq.write_table(OTHER, "b.parquet")
+    importer.load().add_files([os.path.abspath("b.parquet")])
+    importer.restore(before)
+    refuses(importer, "b.parquet")
+
+
+def test_a_file_that_is_imported_after_a_remaking_is_the_tables_again(importer):
+    importer.load().delete()
+    copy("source", importer.load(), mode="overwrite")
+    importer.load().add_files([os.path.abspath("source/a.parquet")])
+    importer.load().overwrite(OTHER)
+    refuses(importer, "source")
+
+
+def test_the_files_that_a_shallow_clone_began_with_are_its_own_until_it_is_remade():
+    write_deltalake("origin", ROWS)
+    (file,) = glob.glob(os.path.abspath("origin/*.parquet"))
+    log, name = "_delta_log/00000000000000000000.json", os.path.basename(file)
+    os.makedirs("delta/_delta_log")
+    Path("delta", log).write_text(Path("origin", log).read_text().replace(name, f"file://{file}"))
+    removal = {"remove": {"path": f"file://{file}", "dataChange": True, "deletionTimestamp": 1}}
+    Path("delta", log.replace("0.json", "1.json")).write_text(json.dumps(removal))
+    Delta().append(OTHER)
+    refuses(Delta(), [file])
+    Delta().load().delete()
+    for _ in range(2):
+        copy([file], Delta().load(), mode="overwrite")
+        assert by_k(Delta().read()) == by_k(ROWS)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_an_old_list_of_imported_files_replaces_no_later_commit(importer):
-    """It does, since the files look like any others outside the table. The history still has that commit."""
+def test_a_list_of_imported_files_that_the_table_has_forgotten_replaces_no_later_commit(importer):
+    """It does, since nothing tells the files from any others outside the table. The history still has that commit."""
     old_list = importer.files()
     importer.load().overwrite(OTHER)
+    importer.forget_history()
     replaced = importer.version()
     with contextlib.suppress(lockstep.Refused):
         copy(old_list, importer.load(), mode="overwrite")

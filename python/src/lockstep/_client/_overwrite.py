@@ -2,14 +2,15 @@
 
 The job may take those rows only from the table itself, and may replace only the version that it read.
 Rows in memory may be the table's too, so whatever its inputs, it replaces only rows that the caller's object had.
-The table's files are refused as an input. They name no version, and lack what only the table's log says:
-deleted rows, partition values, defaults and renamed columns.
+The table's files are refused as an input, also those that it no longer has.
+They name no version, and lack what only the table's log says: deleted rows, partition values, defaults and renamed columns.
 """
 
 from __future__ import annotations
 
 import re
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 from lockstep._client import _inputs
@@ -17,7 +18,7 @@ from lockstep._client._input_files import Named
 from lockstep._errors import Failed, Refused
 from lockstep._formats._in_memory import Rows
 from lockstep._formats._output_files import Written
-from lockstep._formats._target import Mode, Target
+from lockstep._formats._target import REMAKES, REWRITES, Mode, Target
 from lockstep._store._urls import canonical
 
 # Tables leave such folders to their users. One with "=" is a partition's.
@@ -43,6 +44,7 @@ class Reading:
     def __init__(self, target: Target) -> None:
         self._target = target
         self._versions: set[object] = set()  # of the inputs that are the table itself
+        self._remakes = False
         self._unseen: list[Unseen] = getattr(target.callers, UNSEEN, [])
 
     def note(self, table: object, list_it: Callable[[], str]) -> str:
@@ -61,13 +63,23 @@ class Reading:
         below = (path.removeprefix(root) for path in named.paths if f"{path}/".startswith(f"{root}/"))
         own = {root + path for path in below if not HIDDEN_FOLDER.match(f"{path}/")}
         if not own and named.paths:
-            own = named.among(sorted(map(canonical, self._target.files())))
+            own = named.among(self._live) or named.among(self._imported)
+            if own and not self._live:  # There is no later commit to lose.
+                own, self._remakes = set(), True
         if own:
             raise Refused(
                 f"the input {min(own)} belongs to {self._target.name}, whose rows the job replaces. Files lack what only the "
                 "table says, such as deleted rows and later commits: give the table itself, with a filter for the rows you want. "
                 "Keep other inputs outside its directory. To remake it from files that it has imported, empty it first"
             )
+
+    @cached_property
+    def _live(self) -> list[str]:
+        return sorted(map(canonical, self._target.files()))
+
+    @cached_property
+    def _imported(self) -> list[str]:
+        return sorted(map(canonical, self._target.imported_files()))
 
     def check_unchanged(self, files: Sequence[Written], mode: Mode) -> None:
         """Raises if committing the files to the target's present version would undo a commit that the caller has not seen."""
@@ -101,5 +113,6 @@ class Reading:
         setattr(target.callers, UNSEEN, self._unseen + [span for span in unseen if span.before != span.after])
 
     @property
-    def has_its_rows(self) -> bool:
-        return bool(self._versions)
+    def notes(self) -> dict[str, str]:
+        """What the commit records of the job's inputs."""
+        return {note: "true" for note, holds in [(REWRITES, self._versions), (REMAKES, self._remakes)] if holds}

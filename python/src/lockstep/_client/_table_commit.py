@@ -248,7 +248,7 @@ class Write:
                 raise Failed(f"{min(missing)} is gone, as after a vacuum, so nothing was committed: call again")
             before = target.version()
             try:
-                target.commit(files, self._mode, record, self._reading.has_its_rows)
+                target.commit(files, self._mode, record, self._reading.notes)
                 break
             except Conflict:
                 time.sleep(random.uniform(0, min(0.01 * 2**tries, LONGEST_PAUSE_SECONDS)))

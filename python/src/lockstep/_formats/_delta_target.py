@@ -24,7 +24,7 @@ from deltalake.transaction import AddAction, RemoveAction
 from lockstep._errors import Error, Refused
 from lockstep._formats import _deleted_rows, _delta, _libraries
 from lockstep._formats._output_files import Column, Leaf, Written
-from lockstep._formats._target import REWRITES, Call, Conflict, Mode, Partition, Shape
+from lockstep._formats._target import REMAKES, REWRITES, Call, Conflict, Mode, Partition, Shape
 from lockstep._store import _credentials, _files, _urls
 from lockstep._store._urls import canonical
 
@@ -267,12 +267,12 @@ class DeltaTarget:
             form, parts = "map", [("key", kind["keyType"], False), ("value", kind["valueType"], kind["valueContainsNull"])]
         return Column(name, name, 0, form, not nullable, [self._column(*part, is_mapped) for part in parts])
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, has_its_rows: bool) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, notes: dict[str, str]) -> None:
         table, now = self._table, int(time.time() * 1000)
         metadata, version = table.metadata(), table.version()
         by = self._partition_columns(mode)
         indexed = int(metadata.configuration.get("delta.dataSkippingNumIndexedCols", INDEXED_COLUMNS))
-        kept = self._without_a_zone(files, by) if has_its_rows else {}
+        kept = self._without_a_zone(files, by) if REWRITES in notes else {}
         added = []
         for file in files:
             values = {c.stored: kept.get((c.name, value), value) for c, value in zip(by, _partition(file, by), strict=True)}
@@ -293,9 +293,7 @@ class DeltaTarget:
             records = {_application(txn): sum(file.rows for file in files), _place(txn): version + 1}
         recorded = [Transaction(application, number, NEVER_EXPIRES) for application, number in records.items()]
         properties = CommitProperties(max_commit_retries=APPEND_RETRIES if mode == "append" else 0, app_transactions=recorded)
-        properties.custom_metadata = {NO_ROLLBACK: json.dumps([self._last_rollback(COMMITS_TO_A_NOTE), version])}
-        if has_its_rows:
-            properties.custom_metadata[REWRITES] = "true"
+        properties.custom_metadata = {NO_ROLLBACK: json.dumps([self._last_rollback(COMMITS_TO_A_NOTE), version]), **notes}
         try:
             table.create_write_transaction(
                 [*added, *removed], how, table.schema(), metadata.partition_columns, filters, commit_properties=properties
@@ -376,6 +374,11 @@ class DeltaTarget:
 
     def files(self) -> list[str]:
         return list(map(self._url, _paths(self._table)))
+
+    def imported_files(self) -> Iterable[str]:
+        """A shallow clone begins with them."""
+        outside = [url for url in self._files_at(0) or [] if not url.startswith(self.root + "/")]
+        return [] if outside and any(commit.get(REMAKES) for commit in self._table.history()) else outside
 
     def has_deleted_rows(self, urls: Iterable[str]) -> bool:
         wanted, live = set(urls), {self._url(file["path"]): file for file in self._live()}

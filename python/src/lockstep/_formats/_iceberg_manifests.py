@@ -15,6 +15,7 @@ from pyiceberg.io.pyarrow import _read_deletes
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestFile
 from pyiceberg.table import Table
 from pyiceberg.table.puffin import PuffinFile
+from pyiceberg.table.snapshots import Snapshot
 from pyiceberg.utils.concurrent import ExecutorFactory
 
 from lockstep._errors import unreadable
@@ -34,6 +35,20 @@ def current(table: Table, content: ManifestContent) -> list[ManifestFile]:
 def live(table: Table, manifests: Iterable[ManifestFile]) -> list[Live]:
     entries = ExecutorFactory.get_or_create().map(lambda one: one.fetch_manifest_entry(table.io), manifests)
     return [Live(entry.sequence_number or 0, entry.data_file) for some in entries for entry in some]
+
+
+def mentioned(table: Table, whole: Iterable[Snapshot], changes: Iterable[Snapshot]) -> set[str]:
+    """Returns the paths, live or removed, in all manifests of some snapshots, and in those that others have added."""
+
+    def added_by(snapshot: Snapshot) -> list[ManifestFile]:
+        return [one for one in snapshot.manifests(table.io) if one.added_snapshot_id == snapshot.snapshot_id]
+
+    def paths_in(manifest: ManifestFile) -> list[str]:
+        return [entry.data_file.file_path for entry in manifest.fetch_manifest_entry(table.io, discard_deleted=False)]
+
+    pool = ExecutorFactory.get_or_create()
+    lists = [*(one.manifests(table.io) for one in whole), *pool.map(added_by, changes)]
+    return set().union(*pool.map(paths_in, {one.manifest_path: one for some in lists for one in some}.values()))
 
 
 def to_read(table: Table) -> tuple[list[Live], list[Live]]:

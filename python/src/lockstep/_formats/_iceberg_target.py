@@ -28,7 +28,7 @@ from lockstep._errors import Refused
 from lockstep._formats import _iceberg_manifests, _libraries
 from lockstep._formats._in_memory import Rows
 from lockstep._formats._output_files import Column, Written
-from lockstep._formats._target import REWRITES, Call, Conflict, Mode, Partition, Shape
+from lockstep._formats._target import REMAKES, REWRITES, Call, Conflict, Mode, Partition, Shape
 from lockstep._store import _files, _urls
 
 # pyiceberg writes no later one.
@@ -185,13 +185,13 @@ class IcebergTarget:
     def _partition_fields(self) -> list[PartitionField]:
         return [field for field in self._table.spec().fields if not isinstance(field.transform, VoidTransform)]
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, has_its_rows: bool) -> None:
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, notes: dict[str, str]) -> None:
         added = list(self._describe(files))
         if added and not any(self._table.io.new_input(file.file_path).exists() for file in added):
             raise Refused(f"the catalog of {self.name} leads to another store than the workers have written to")
         removed = self._replaced(added, mode)
         with self._table.transaction() as transaction:
-            update = transaction.update_snapshot(self._summary(txn) | ({REWRITES: "true"} if has_its_rows else {}))
+            update = transaction.update_snapshot(self._summary(txn) | notes)
             with update.overwrite() if removed else update.fast_append() as snapshot:
                 snapshot.schema = self._schema_for_partitions  # type: ignore[method-assign]
                 if removed:
@@ -264,6 +264,14 @@ class IcebergTarget:
 
     def files(self) -> list[str]:
         return [_url(file.file_path) for _, file in self._live()]
+
+    def imported_files(self) -> Iterable[str]:
+        remade = next((_place(one) for one in self._ancestors() if one.summary and one.summary[REMAKES]), [])
+        known = {one.snapshot_id: one for one in self._table.snapshots() if _place(one) >= remade}
+        # Our own commits import nothing. But one whose parent has expired tells of all that came before.
+        oldest = [one for one in known.values() if one.parent_snapshot_id not in known]
+        others = [one for one in known.values() if not (one.summary and one.summary[NO_ROLLBACK])]
+        return map(_url, _iceberg_manifests.mentioned(self._table, oldest, others))
 
     def has_deleted_rows(self, urls: Iterable[str]) -> bool:
         table, wanted = self._table, set(urls)

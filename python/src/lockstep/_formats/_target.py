@@ -14,6 +14,8 @@ if TYPE_CHECKING:  # Every program imports this module for Mode, and pyarrow is 
 Mode: TypeAlias = Literal["append", "overwrite", "replace-partitions"]
 # A commit has this note if its job has read the rows that it replaces.
 REWRITES = "lockstep.rewrites"
+# And this one if it has filled an empty table from files that the table once had. From then on they are an input like any other.
+REMAKES = "lockstep.remakes"
 
 
 @dataclass(frozen=True)
@@ -105,8 +107,8 @@ class Target(Protocol):
         Unless `beside` is None, they are only those that may have rows of the same partitions.
         """
 
-    def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, has_its_rows: bool) -> None:
-        """Raises Conflict if another commit since this version matters. `has_its_rows` says that the job read this table."""
+    def commit(self, files: Sequence[Written], mode: Mode, txn: str | Call, notes: dict[str, str]) -> None:
+        """Raises Conflict if another commit since this version matters. The commit gets the notes."""
 
     def undo(self, before: Any) -> bool:
         """Rolls the table back to a version, unless more than one commit has come since."""
@@ -115,6 +117,9 @@ class Target(Protocol):
         """Brings the caller's own object up to date, and returns its version."""
 
     def files(self) -> list[str]: ...
+
+    def imported_files(self) -> Iterable[str]:
+        """Returns at least those files outside its directory that the history shows it to have had since it was last remade."""
 
     def has_deleted_rows(self, urls: Iterable[str]) -> bool:
         """Reports whether the table may have deleted rows of some live files."""
