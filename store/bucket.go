@@ -29,6 +29,15 @@ func CheckParts(ctx context.Context, s Store, key string) error {
 	return s3store.CheckParts(ctx, s, key)
 }
 
+// A Trier is a store that can ask its policy about a removal without making it, as a bucket can.
+type Trier interface {
+	// TryRemoving fails if the removal of one of the keys would be denied, and returns nil if it cannot tell. To learn whether it
+	// can, it first tries keys that are known to be allowed, and objects that it makes under the prefix spares. Those may stay.
+	TryRemoving(ctx context.Context, spares string, allowed, keys []string) error
+}
+
+var _ Trier = (*s3store.Bucket)(nil)
+
 // Stat returns the object at key as List would, or nil if there is none. In a bucket, the right to read the object is enough.
 func Stat(ctx context.Context, s Store, key string) (*Object, error) {
 	return s3store.Stat(ctx, s, key)

@@ -124,7 +124,7 @@ func TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack(t *testing.T) 
 	})
 }
 
-func TestGapABucketThatProtectsASingleFileLeavesAnOverwriteHalfDone(t *testing.T) {
+func TestGapARemovalThatNoTrialShowsToBeDeniedLeavesAnOverwriteHalfDone(t *testing.T) {
 	simulate(t, modelOfS3, 0, func(w *world) {
 		w.finish("earlier", false)
 		p := w.untilCommit("job", true)

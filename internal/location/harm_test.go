@@ -69,6 +69,16 @@ func (m meddling) Remove(ctx context.Context, keys []string) error {
 	return m.Store.Remove(ctx, keys)
 }
 
+// trying is a store on a server that takes trials, and refuses them as it does removals.
+type trying struct{ meddling }
+
+func (s trying) TryRemoving(_ context.Context, _ string, _, keys []string) (err error) {
+	for _, key := range keys {
+		err = errors.Join(err, s.refuse("remove", key))
+	}
+	return err
+}
+
 func (m meddling) Sync(_ context.Context, key string) error { return m.refuse("sync", key) }
 
 var errExpired = errors.New("the token has expired")

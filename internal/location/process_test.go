@@ -155,6 +155,15 @@ func (p *process) RemoveVersion(ctx context.Context, o store.Object) error {
 	return p.Store.RemoveVersion(sent(ctx), o)
 }
 
+func (p *process) TryRemoving(ctx context.Context, spare string, allowed, keys []string) error {
+	bucket, canTry := p.Store.(store.Trier)
+	if !canTry {
+		return nil
+	}
+	p.await("try-removing", spare)
+	return bucket.TryRemoving(sent(ctx), spare, allowed, keys)
+}
+
 func (p *process) WithFence(ctx context.Context, lookAndRemove func(context.Context) error) error {
 	p.await("open-fence", "")
 	return p.Store.WithFence(ctx, lookAndRemove)

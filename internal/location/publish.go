@@ -349,7 +349,7 @@ func (o *Owner) retireEarlierOutput(ctx context.Context, log *joblog.History) (l
 	}
 	foreign, err := c.foreign(ctx, earlier)
 	if err == nil && len(foreign) == 0 && marked {
-		err = cmp.Or(c.keepManifest(ctx), checkPolicyAllows(ctx, o.Store, earlier))
+		err = cmp.Or(c.keepManifest(ctx), o.checkPolicyAllows(ctx, earlier))
 	}
 	switch {
 	case err != nil:

@@ -103,21 +103,29 @@ func takeOwnSuccessBack(ctx context.Context, s store.Store, job wire.Job) error 
 	return c.takeSuccessBack(ctx, func(context.Context) error { return nil })
 }
 
-// checkPolicyAllows fails if a bucket's policy protects a folder or a kind of file that is about to be removed. S3 cannot
-// be asked that. So it is told to remove a decoy for each: a file's key with the id zero, which no job has.
-func checkPolicyAllows(ctx context.Context, s store.Store, files []store.Object) error {
+// checkPolicyAllows fails if a bucket's policy protects a file that is about to be removed. Any server can be told to remove a
+// decoy for each folder and kind of file: a file's key with the id zero, which no job has. Some can be asked of each file too.
+func (o *Owner) checkPolicyAllows(ctx context.Context, files []store.Object) error {
+	s := o.Store
 	if store.IsDirectory(s) {
 		return nil
 	}
 	type kind struct{ folder, suffix string }
 	decoys := map[kind]string{}
+	var keys []string
 	for _, f := range files {
 		if job := joblog.JobOf(f.Key); job != 0 {
+			keys = append(keys, f.Key)
 			folder, name := path.Split(f.Key)
 			decoys[kind{folder, joblog.SuffixOf(f.Key)}] = folder + strings.ReplaceAll(name, job.String(), wire.Job(0).String())
 		}
 	}
-	if err := s.Remove(ctx, slices.Sorted(maps.Values(decoys))); err != nil {
+	allowed := slices.Sorted(maps.Values(decoys))
+	err := s.Remove(ctx, allowed)
+	if bucket, canTry := s.(store.Trier); canTry && err == nil {
+		err = bucket.TryRemoving(ctx, joblog.StatePrefix(o.Job)+"spare-", allowed, keys)
+	}
+	if err != nil {
 		return fmt.Errorf("the earlier output was left whole, since a trial of its removal has failed, which needs s3:DeleteObject: %w", err)
 	}
 	return nil

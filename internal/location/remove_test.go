@@ -2,6 +2,7 @@ package location_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -147,6 +148,21 @@ func TestABucketThatProtectsAFolderOrAKindOfFileKeepsTheEarlierOutput(t *testing
 			})
 		})
 	}
+}
+
+func TestABucketThatProtectsASingleFileKeepsTheEarlierOutput(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		earlier := w.finish("earlier", false)
+		p := w.untilCommit("job", true)
+		p.Store = trying{refusing(w.store, "remove", w.keys("part-")[1]).(meddling)}
+		w.wakeAll()
+		if w.run(); !errors.Is(p.err, errExpired) || !w.succeeded(earlier) {
+			w.violate("it ends with %v, and leaves %q", p.err, w.keys(""))
+		}
+		if again := w.finish("job", true); again.job != p.job || w.commits != 2 {
+			w.violate("its command has not finished it")
+		}
+	})
 }
 
 func TestABucketThatLetsOnlyAJobsOwnKeysBeDeletedAllowsAnOverwrite(t *testing.T) {

@@ -16,12 +16,25 @@
 |---|---|
 | One decoy with a hidden name, as in 0.1.0 | It missed a policy on a partition or on `part-*`, and [needed a second try](decoy-fails-an-overwrite-that-may-delete-its-files.md) under a policy that lists what may go. The visible decoy had been built twice and given up, only because the check of the promises allowed no delete of a visible name outside the earlier output. That was the wrong way round: the check now allows exactly these keys, and only after the commit |
 | A decoy for each file | Reasoned only. It would double the deletes, to meet only a policy that names some ranks' files |
-| A delete of the real file, with a condition that cannot hold | Reasoned only. MinIO ignores the condition, and would remove the file |
 | Undo the swap once a real removal is denied | Reasoned only. Other files have gone by then, and the same policy may protect the new ones |
 
-**What is left.** A policy or a lock on single files shows only when that file is removed. The same command finishes the swap once it may.
-`TestGapABucketThatProtectsASingleFileLeavesAnOverwriteHalfDone` shows it.
+**Single files.** A policy that names a file, or a job's id, passed the decoys. We had ruled out a delete of the real file with a condition that cannot hold, since MinIO would carry it out. We then tried each form, with a policy that denies one file:
 
-**Cost.** Three operations for each folder, and three looks for each file.
+| A delete | versitygw 1.8.0 | MinIO (January 2025) |
+|---|---|---|
+| With a wrong `If-Match` | 412, or 403 for that file | Removes the file |
+| In a batch, with a wrong ETag | Removes the file | Removes the file |
+| In a batch, with a version that no object has | Harmless, but judged by another permission for a user | Harmless, and denied for that file |
 
-**Test.** `TestAProtectedFolderFailsAnOverwriteBeforeAnythingHasGone` in `internal/location`.
+So each server has one that asks the policy and removes nothing. The job makes a spare object and tries the first form on that. It goes on to the real files only if the answer is 412, the spare is still there, and the decoys are not denied.
+The last form has no such answer, so it is also kept to servers that we have run. With a user who may not delete one file, `--overwrite` left neither output on both servers. It now leaves the earlier one whole, and the same command finishes once the policy allows it.
+A first version used the object of the test for create-once as its spare. Another process could have made that again between the delete and the look, and the trial would then have removed real files. Amazon documents the first form, and we have not run it there.
+
+This costs an overwrite on S3 a request for each earlier file, all at once, after four in turn. On MinIO it is one for each 100, after six.
+
+**What is left.** A lock on a file, a policy that changes during the swap, and a server that takes neither trial, such as MinIO behind a proxy that replaces `Server`. No request asks whether a delete would be carried out, and a delete cannot be undone.
+The new files are all there by then, and the same command finishes the swap once it may. `TestGapARemovalThatNoTrialShowsToBeDeniedLeavesAnOverwriteHalfDone` shows it.
+
+**Cost.** In a directory, three operations for each folder, and three looks for each file.
+
+**Tests.** `TestAProtectedFolderFailsAnOverwriteBeforeAnythingHasGone` and `TestABucketThatProtectsASingleFileKeepsTheEarlierOutput` in `internal/location`, `TestATrialFindsAProtectedFileAndRemovesNone` in `store`, and `TestATrialOfARemovalRemovesNothing` in `test/conformance`.

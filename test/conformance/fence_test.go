@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/store"
 	"lockstep/test/s3server"
 )
 
@@ -26,6 +27,16 @@ func fencedAreRemoved(p testStore) {
 		return p.Remove(ctx, []string{odd + "2", "never"})
 	}))
 	p.lists("", "kept")
+}
+
+func TestATrialOfARemovalRemovesNothing(t *testing.T) {
+	s3server.Setenv(t, s3server.ForTest(t).Endpoint)
+	p := open(t, "s3://"+s3server.Bucket+"/out")
+	for _, key := range []string{"file1", "file2"} {
+		p.put(key, []byte("rows"))
+	}
+	p.expect(nil, p.Store.(store.Trier).TryRemoving(t.Context(), "spare", []string{"never"}, []string{"file1", "file2"}))
+	p.lists("file", "file1", "file2")
 }
 
 func TestARemovalThatIsHeldOnItsWayIsRefusedOnceTheFencesAreClosed(t *testing.T) {

@@ -107,7 +107,7 @@ func (j *judge) after(rule Rule, l *storeTimeline, key string, t time.Time, what
 func (j *judge) checkRequest(l *storeTimeline, r Request) {
 	key, ours := strings.CutPrefix(r.Key, j.Prefix)
 	switch {
-	case r.Op == "get" || r.Op == "head" || strings.HasPrefix(r.Op, "list"):
+	case r.Op == "get" || r.Op == "head" || r.Op == "trial" || strings.HasPrefix(r.Op, "list"):
 	case !ours:
 		j.require(Publication, false, "%s of %s, which is outside the output location", r.Op, r.Key)
 	case r.Op == "delete":
