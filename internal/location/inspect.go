@@ -282,6 +282,11 @@ func Continue(ctx context.Context, s store.Store, job wire.Job) (*Found, error) 
 		}
 		return nil, lost(s)
 	}
+	if c.published(log) && c.lacksFilesOf(job) {
+		if err := o.confirmForPredecessor(ctx); err != nil {
+			return nil, err
+		}
+	}
 	found, err := c.progress(ctx, o, log)
 	if err != nil {
 		return found, err

@@ -17,6 +17,7 @@ import (
 
 	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
+	"lockstep/internal/report"
 	"lockstep/internal/watchdog"
 	"lockstep/store"
 )
@@ -418,4 +419,14 @@ func (o *Owner) confirm(ctx context.Context) error {
 		gone = loss
 	}
 	return errors.Join(gone, err)
+}
+
+// confirmForPredecessor is confirm for a coordinator that finds _SUCCESS there. Unless a report shows that
+// the job has succeeded, its publisher may have died before it looked. What has gone after that report is the user's affair.
+func (o *Owner) confirmForPredecessor(ctx context.Context) error {
+	r, err := o.ReadReport(ctx)
+	if unlessNotFound(err) != nil || err == nil && r.Status == report.Succeeded {
+		return err
+	}
+	return o.confirm(ctx)
 }

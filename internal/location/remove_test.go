@@ -3,10 +3,14 @@ package location_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"lockstep/internal/joblog"
 	"lockstep/internal/location"
+	"lockstep/internal/report"
 	"lockstep/store"
 )
 
@@ -126,6 +130,28 @@ func TestASuccessThatIsStagedAgainIsFencedAgain(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestASuccessorTakesBackASuccessOverALostFileUnlessTheJobHasReported(t *testing.T) {
+	for _, hasReported := range []bool{false, true} {
+		simulate(t, modelOfS3, 0, func(w *world) {
+			first := w.finish("job", false)
+			if w.drop(joblog.ReportKey(first.job)); hasReported {
+				owner, _ := location.ReadOwner(w.Context(), w.store)
+				_ = owner.WriteReport(w.Context(), &report.Report{Status: report.Succeeded})
+			}
+			lost := w.keys("part-")[0]
+			w.drop(lost)
+			_, err := location.Continue(w.Context(), w.store, first.job)
+			if !strings.Contains(fmt.Sprint(err), lost) || w.succeeded(first) != hasReported {
+				w.violate("the successor has found %v, and left %q", err, w.keys(""))
+			}
+			w.drop(location.SuccessKey)
+			if again := w.finish("job", false); again.job != first.job {
+				w.violate("its command has not made the file again")
+			}
+		})
+	}
 }
 
 func TestABucketThatProtectsAFolderOrAKindOfFileKeepsTheEarlierOutput(t *testing.T) {
