@@ -79,6 +79,9 @@ func (d *wayward) Deal(now time.Duration, ranks []lockstep.RankState) []lockstep
 		if ranks[rank].Rate = 1e9; d.slow>>rank&1 == 1 && len(d.seals) >= d.slowAfter {
 			ranks[rank].Rate, ranks[rank].Busy = 1, true
 		}
+		if d.slow>>63 == 1 && len(d.seals) >= d.slowAfter { // They are all slow, and so far apart that each is worth another portion.
+			ranks[rank].Rate, ranks[rank].Busy = 8>>(d.slow>>(2*rank%62)&3), d.slow>>(2*rank%62)&3 > 0
+		}
 	}
 	orders := d.Dealer.Deal(d.clock(now), ranks)
 	if d.haste && !d.hasOrdered { // A worker that nobody overtakes has no order until the end.
@@ -92,7 +95,7 @@ func (d *wayward) Deal(now time.Duration, ranks []lockstep.RankState) []lockstep
 		if err := exactjson.Unmarshal(orders[i].Data, &o); err != nil {
 			panic(err)
 		}
-		if o.Hasty = o.Hasty || d.haste; o.Slow {
+		if o.Hasty = o.Hasty || d.haste; o.Slow || o.Portion > 0 {
 			d.befell(slowLinks)
 		}
 		orders[i].Data = must(exactjson.Marshal(o))

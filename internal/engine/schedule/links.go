@@ -18,6 +18,8 @@ const (
 	slowRate = 0.25
 	// Askers pass over up to one owner in passedOver. If more than one in fewOneIn are slow, a round then takes passingOver times as long.
 	passedOver, fewOneIn, passingOver = 5, 64, 1.3
+	// A round under shortRound loses no more by that than by beginning again.
+	shortRound = 20 * time.Second
 	// The links are calm unless more than one in noisyOneIn usually have noisy times their lowest reading.
 	noisyOneIn, noisy = 8, 1.3
 	// Where they are not, and among few, a link must be doubtful times too slow.
@@ -178,7 +180,7 @@ func (d *Dealer) takesAsItIs(speeds []speed, best float64, isCalm bool) (float64
 		}
 	}
 	slow = slices.DeleteFunc(slow, speed.isNoisy)
-	if few := present / fewOneIn; isCalm && few < len(slow) && takes(slow[few]) > doubtful*best && with < passingOver*best {
+	if few := present / fewOneIn; isCalm && best > shortRound.Seconds() && few < len(slow) && takes(slow[few]) > doubtful*best && with < passingOver*best {
 		return passingOver * best, slow[few].worker
 	}
 	return with, pacer
