@@ -17,9 +17,9 @@ const pointersPerSecond = 8000
 const (
 	// requestTime is a write, a pointer and a read on S3, if the slower of several count.
 	requestTime = 150 * time.Millisecond
-	// One more hop must save hopPenalty to be worth its bytes on every link. A larger job has more of those for each
-	// rank, so it adds hopPerRank. See journal/fewer-trips-through-the-store.md.
-	hopPenalty, hopPerRank = 500 * time.Millisecond, time.Millisecond
+	// One more hop must save hopPenalty to be worth its bytes on every link. A large job has more of those for each
+	// rank, so there it must save hopPerRank. See journal/fewer-trips-through-the-store.md.
+	hopPenalty, hopPerRank = 400 * time.Millisecond, 1500 * time.Microsecond
 )
 
 // graph says who writes for whom. If every rank wrote for every other, an all-to-all of 1,000 would take a million reads.
@@ -30,7 +30,7 @@ type graph struct{ ranks, degree, hops int }
 // newGraph returns the graph in which an all-to-all takes the least time. Up to about 60 ranks that has one hop.
 func newGraph(ranks int) graph {
 	best := graph{ranks, ranks, 1}
-	penalty := hopPenalty + hopPerRank*time.Duration(ranks)
+	penalty := max(hopPenalty, hopPerRank*time.Duration(ranks))
 	cost := func(g graph) time.Duration { return g.oneWay(1) + time.Duration(g.hops)*penalty }
 	for hops := 2; 1<<hops <= ranks; hops++ {
 		g := graph{ranks, 2, hops}

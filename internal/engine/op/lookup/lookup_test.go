@@ -328,3 +328,25 @@ func TestAWaveAsksOnlyForKeysThatTheLastLackedIfThereIsRoomForBoth(t *testing.T)
 		}
 	}
 }
+
+func TestANewcomerLeavesItsBucketsToOthersUnlessTripsAreLong(t *testing.T) {
+	x := new(trial)
+	x.fill()
+	step := func(ctx context.Context, r *lockstep.Round) error {
+		task, all := plan.Task{Query: plan.Query{Sets: []plan.Set{{Buckets: ranks * place.Cut}}}}, plan.Below(ranks*place.Cut)
+		buckets := bucket.NewServer(ctx, bucket.Config{
+			Set: x.set, Layout: bucket.NewLayout(&task, 0, ranks), Round: r, Sizes: &task.Sizes, Share: &plan.Share{}, Filling: &plan.Work{Buckets: all}, Used: true,
+			Pool: bucket.NewPool(&task.Sizes, r.Memory(), 0, true),
+		}, nil)
+		l, own := &Lookup{Config: Config{Buckets: buckets, Asker: ask.New(r), Newcomer: true}}, buckets.Layout.Given(int(r.Rank()), all)[0]
+		q := &request{header: header{From: uint32(own.From), To: uint32(own.To)}}
+		overLinks := l.leavesToOthers(q)
+		if l.Asker.Latency = func() time.Duration { return time.Second }; !overLinks || l.leavesToOthers(q) {
+			return lockstep.Fatal(fmt.Errorf("it declines over links: %t, and through the store: %t", overLinks, l.leavesToOthers(q)))
+		}
+		return nil
+	}
+	if _, err := locksteptest.Run(t, lockstep.Program{Name: "newcomer", Step: step}, locksteptest.Options{Ranks: ranks}).Wait(); err != nil {
+		t.Fatal(err)
+	}
+}
