@@ -28,7 +28,9 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	worst := worstOf(results)
 	p.Overruns = 0
 	p.job.Bulky = p.job.Bulky || slices.ContainsFunc(seals, func(s schedule.Seal) bool { return s.Bulky })
-	p.noteSlow(results)
+	if p.noteSlow(results) && p.Progress.Stalled == 0 && !p.Progress.IsWorthTaking(seals) {
+		seals = nil
+	}
 	switch {
 	case p.Phase == sampling:
 		p.takeSample(worst.Sample)
@@ -82,16 +84,22 @@ func (p *step) take(results []plan.Result, seals []schedule.Seal) (t taken, err 
 	return t, nil
 }
 
-func (p *step) noteSlow(results []plan.Result) {
+// noteSlow takes what the dealer has found of the links, and reports whether that is news.
+func (p *step) noteSlow(results []plan.Result) (isNews bool) {
 	if !p.hasDealer() {
-		return
+		return false
 	}
-	p.job.Slow = nil
+	slow, portions := p.job.Slow, p.job.Portions
+	p.job.Slow, p.job.Portions = nil, make([]byte, len(results))
 	for rank, r := range results {
-		if r.Slow {
+		if p.job.Portions[rank] = r.Portion; r.Slow {
 			p.job.Slow.Add(rank)
 		}
 	}
+	if slices.Max(p.job.Portions) == 0 {
+		p.job.Portions = nil
+	}
+	return !slices.Equal(slow, p.job.Slow) || !slices.Equal(portions, p.job.Portions)
 }
 
 // takeOverflow answers a round in which a rank was denied memory for its sets. The step is given up, unless they
@@ -113,7 +121,7 @@ func (p *step) takeOverflow(o plan.Overflow) taken {
 	switch b := p.budget(); {
 	case need <= b.Room(p.saved.Memory) && (need > b.BuildRoom(p.saved.Memory) || p.saved.Memory > o.Memory):
 		p.Outgrown = need // The BuildRoom grows by over a third of the Room or to all of it, so this happens twice at most.
-	case len(p.Progress.Away) > 0 && need/p.Fullest/float64(p.saved.Ranks) <= b.Room(p.saved.Memory):
+	case len(p.Progress.Away)+len(p.Progress.Portions) > 0 && need/p.Fullest/float64(p.saved.Ranks) <= b.Room(p.saved.Memory):
 		p.NeedsAll = true
 	case p.spreadHeavyKeys(o):
 		return taken{anew: true}
