@@ -74,7 +74,7 @@ func (f *filler) describe(ctx context.Context) shuffle.Fill {
 	w, own, z := &f.Work[f.at], f.share.Morsels[f.at], f.sizes()
 	stage, fill := f.stages[w.Stage], shuffle.Fill{
 		ID: w.ID, Tags: w.Tags, Name: "rows", Set: f.sets[w.Set].Set, Remaking: w.Remaking, Away: slices.Collect(f.Away.All), Unasked: w.Again == nil && !f.newcomer, Progress: f.advancing(own),
-		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Wave: z.LargestWave(), Compress: z.Compress},
+		Sizes: shuffle.Sizes{Piece: z.BatchBytes, Pending: z.Pending, Combiner: combinerRoom(z), Wave: z.LargestWave(), Compress: z.Compress}, Owners: f.owners,
 	}
 	var asked map[split.Span]*key.Keys
 	if w.Action == plan.Reflagging {
@@ -124,6 +124,16 @@ func (f *filler) describe(ctx context.Context) shuffle.Fill {
 		}}, nil
 	}
 	return fill
+}
+
+// owners is the fill's shuffle.Fill.Owners.
+func (f *filler) owners(yield func(split.BucketSpan, int) bool) {
+	w := &f.Work[f.at]
+	for _, r := range bucket.NewLayout(&f.Task, w.Set, f.round.Ranks()).Ranges {
+		if w.Buckets.Has(int(r.From)) && !yield(r.BucketSpan, r.Owner) {
+			return
+		}
+	}
 }
 
 // open returns what a morsel gives. If that is fetched ahead, it can be opened only once.

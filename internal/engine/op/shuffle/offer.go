@@ -48,17 +48,14 @@ func (f *Filling) mayBeOffered(rank int, q request) bool {
 	return f == f.first && rank == int(q.Maker) && q.N == 0 && q.Piece == 0 && q.Buckets == allBuckets
 }
 
-// makeOffers returns at once. A partition that has several owners gets none.
+// makeOffers returns at once. A partition that is fetched in several ranges gets none.
 func (f *Filling) makeOffers() {
 	if f != f.first || f.asker.Latency() < ask.Patience {
 		return
 	}
-	self, servers := f.asker.Rank(), place.Servers{Buckets: f.Set.Partitions * place.Cut, Ranks: f.asker.Ranks(), Away: f.Away}
-	for partition := range f.Set.Partitions {
-		for buckets, owner := range servers.Owners(partition) {
-			if buckets.Rows() == place.Cut && owner != self {
-				f.offer(buckets, owner)
-			}
+	for buckets, owner := range f.Owners {
+		if buckets.Rows() == place.Cut && owner != f.asker.Rank() {
+			f.offer(buckets, owner)
 		}
 	}
 }

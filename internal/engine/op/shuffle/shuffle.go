@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ type Fill struct {
 	Tags uint64
 	// Morsel returns the nth of a first maker, who may be another rank. It is called once for each, by several goroutines.
 	Morsel func(ctx context.Context, maker, n int) (Morsel, error)
+	// Owners yields the ranges of buckets that are sure to be fetched, and by whom. Each is within one partition.
+	Owners iter.Seq2[split.BucketSpan, int]
 	// Away has, in order, the ranks that are asked for a morsel only after all others.
 	Away []int
 	// Remaking is how long the plan expects a morsel to take to make again.

@@ -68,6 +68,11 @@ func newWorld(t *testing.T, ranks, morsels, morselRows int, room float64) *world
 		span := split.Span{From: from, To: from + int64(morselRows)}
 		return Morsel{span, maker, w.kept(span), 0, func(_ context.Context, unasked bool) (op.Rows, error) { return rows{w, span, unasked}, nil }}, nil
 	}
+	w.Owners = func(yield func(split.BucketSpan, int) bool) {
+		for partition := range w.Set.Partitions {
+			(place.Servers{Buckets: w.Set.Partitions * place.Cut, Ranks: ranks, Away: w.Away}).Owners(partition)(yield)
+		}
+	}
 	for row := range ranks * morsels * morselRows {
 		w.keys = append(w.keys, int64(row))
 	}
