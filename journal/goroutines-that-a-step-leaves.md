@@ -22,7 +22,19 @@ A step that serves may need an idle goroutine until the round ends, as one that 
 
 A goroutine that `WaitGroup.Go` has made and that has not yet run shows none of the program's code, and is the likeliest one to be forgotten. It counts by its stack of one frame.
 
-**Cost.** One profile for each round of a program: 9 ms beside 3,000 goroutines on a busy machine (`BenchmarkAwait`), so 3 µs for each. The ranks in one process share it. A collection follows only if a goroutine is left. Joins and queries are not looked at.
-A program whose goroutine keeps the `Round` for good, and never uses it for a result, was right and now fails. The manual had told it to wait for its goroutines.
+**Cost.** One profile for each round in which the process has started a goroutine. A collection follows only if one is left. Lockstep's own programs are not looked at.
+These are 200 rounds of one barrier, with four workers and their coordinator on two busy cores, in turns, in seconds:
+
+| The step | Output in memory | On disk |
+|---|---|---|
+| Before | 2.1, 2.2, 2.3 | 2.7, 3.3, 2.8 |
+| Starts no goroutine | 2.0, 2.0, 2.0 | 3.0, 3.3, 2.7 |
+| Starts one, and waits for it | 3.1, 3.9, 2.8 | 3.8, 4.7, 4.1 |
+
+That is 1.5 to 2 ms of CPU for each worker and round, and 11 ms beside 3,000 goroutines (`BenchmarkAwait`). The first version took a profile in every round, and doubled the first row's time. The runtime's count of goroutines that were ever started now spares it.
+The ranks in one process share that count and the profile. With the first version, 200 such rounds in one process took 1.5 to 2.0 s for 0.5 to 0.7 on 4 ranks, and 11 to 13 s for 3 to 4 on 32.
+To look only before the commit would cost less. But a worker does not know which round is the last, so that takes another exchange with every rank after the last plan, and was not built.
+
+A program whose goroutine keeps the `Round` for good, as a ticker that logs its rank, was right and now fails. It cannot be told from one that will save at a later tick. The manual had told it to wait for its goroutines, and that a `Round` ends with its step.
 
 **Tests.** Those of `internal/leftover`, and `TestAGoroutinesFileFailsTheJobHoweverLateItComes` and `TestAHandlerStillHasItsStepsGoroutine` in `test/api`.

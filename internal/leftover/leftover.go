@@ -32,12 +32,14 @@ type Step struct {
 	isHeld func() bool
 	ctx    context.Context
 	cancel context.CancelFunc
+	// before is how many goroutines had been started when it began.
+	before uint64
 }
 
 // Begin marks the calling goroutine as a step's, and all that it starts. It returns the step's context. round is what the step makes its results with.
 func Begin[T any](ctx context.Context, round *T) (context.Context, *Step) {
 	held := weak.Make(round)
-	s := &Step{label: strconv.FormatInt(steps.Add(1), 10), isHeld: func() bool {
+	s := &Step{label: strconv.FormatInt(steps.Add(1), 10), before: created(), isHeld: func() bool {
 		runtime.GC()
 		return held.Value() != nil
 	}}
@@ -61,6 +63,9 @@ func (e Error) Error() string {
 // Goroutines that are all idle may wait for the step's context, so it ends then. Not before: one that is at work might
 // give up without a word. And not if the step serves, since its handler may need them until the round ends. They are then let be.
 func (s *Step) Await(ctx context.Context, serves bool, grace time.Duration) error {
+	if created() == s.before { // The quickest rounds start none, and a profile would double their time.
+		return nil
+	}
 	// Only pauses count as waiting, so that a worker which was frozen does not act on its first look.
 	waited, wereIdle := time.Duration(0), false
 	for pause := firstPause; ; waited, pause = waited+pause, min(2*pause, longestPause) {

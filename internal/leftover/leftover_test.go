@@ -77,7 +77,7 @@ func TestGoroutinesThatCanMakeNoResultDoNotFailAStep(t *testing.T) {
 	defer writer.Close()
 	var kept *round
 	for name, step := range map[string]func(context.Context, *round){
-		"none, and the round is kept": func(_ context.Context, r *round) { kept = r },
+		"none, and the round is kept": func(_ context.Context, r *round) { kept = r; awaitOne() },
 		"one that lacks the round":    func(context.Context, *round) { go func() { _, _ = io.Copy(io.Discard, reader) }() },
 		"some that end with the context": func(ctx context.Context, r *round) {
 			var g errgroup.Group
@@ -120,13 +120,19 @@ func blockInALibrary(t *testing.T) func() {
 	return group.Wait
 }
 
+func awaitOne() {
+	var one sync.WaitGroup
+	one.Go(func() {})
+	one.Wait()
+}
+
 // The cost of a step that leaves nothing, beside as many goroutines as a worker has among a thousand.
 func BenchmarkAwait(b *testing.B) {
 	for range 3000 {
 		go func() { <-b.Context().Done() }()
 	}
 	for b.Loop() {
-		if err := stepped(b.Context(), func(context.Context, *round) {}).Await(b.Context(), false, time.Minute); err != nil {
+		if err := stepped(b.Context(), func(context.Context, *round) { awaitOne() }).Await(b.Context(), false, time.Minute); err != nil {
 			b.Fatal(err)
 		}
 	}

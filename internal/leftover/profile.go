@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
 	"strconv"
@@ -20,6 +21,13 @@ type goroutine struct {
 	function string
 	// isIdle says that this code waits on a channel, or for other goroutines.
 	isIdle bool
+}
+
+// created returns how many goroutines the process has ever started.
+func created() uint64 {
+	sample := []metrics.Sample{{Name: "/sched/goroutines-created:goroutines"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 // latest is the last profile. The ranks in one process share one, since each has the goroutines of all.
@@ -40,16 +48,18 @@ func goroutinesOf(label string) []goroutine {
 	return latest.byLabel[label]
 }
 
-// record matches a stack's addresses and its label in a profile's text, which is the only place that shows labels.
-var record = lazy.Compile(`(?m)^\d+ @(.*)\n# labels: .*"` + labelKey + `":"(\d+)"`)
-
+// profile reads the text of one, which is the only place that shows labels. Each record has a line of addresses, and then one of labels.
 func profile() map[string][]goroutine {
 	var text strings.Builder
 	_ = pprof.Lookup("goroutine").WriteTo(&text, 1) // A Builder takes all.
 	byLabel := map[string][]goroutine{}
-	for _, match := range record().FindAllStringSubmatch(text.String(), -1) {
-		if g, isOwn := judge(functionsAt(match[1])); isOwn {
-			byLabel[match[2]] = append(byLabel[match[2]], g)
+	for record := range strings.SplitSeq(text.String(), " @ ") {
+		addresses, rest, _ := strings.Cut(record, "\n")
+		if _, rest, isMarked := strings.Cut(rest, `"`+labelKey+`":"`); isMarked {
+			if g, isOwn := judge(functionsAt(addresses)); isOwn {
+				label, _, _ := strings.Cut(rest, `"`)
+				byLabel[label] = append(byLabel[label], g)
+			}
 		}
 	}
 	return byLabel
@@ -78,7 +88,7 @@ func judge(stack []string) (_ goroutine, isOwn bool) {
 		return goroutine{stack[innermost], isIdle}, true
 	}
 	// It has yet to call what it was given, as by WaitGroup.Go. Below that there is only runtime.goexit.
-	return goroutine{function: stack[0]}, len(stack) <= 2
+	return goroutine{function: stack[0]}, len(stack) <= 2 && !strings.HasPrefix(stack[0], "lockstep/internal/")
 }
 
 var (

@@ -31,3 +31,6 @@ and `TestAnObjectIsRemovedFromMinIOThoughEveryRemovalIsSlow` in `store` hold wha
 **Tries that failed.** We sent MinIO a delete with a wrong `If-Match`, one with a wrong size and time, and a batch delete with a wrong ETag. Each removed the object. LocalStack was not tried again. The old `_SUCCESS` cannot be replaced instead of removed, since it would stand over a mixture meanwhile. We did not have the old job put back what it may have removed: the reply does not say what that was, so it could also bring back a `_SUCCESS` that its owner had deleted.
 
 **Since.** [One fence for every removal](../fenced-removals.md) has replaced the backdated signature, the test for MinIO's header and the wait of 2 s. No number of expiries lifts the limit now. LocalStack and a server that stalls are left.
+
+**Why no fix is possible.** To a client, a delete that a server has accepted and not yet carried out looks the same as one that was lost on its way, for any length of time. Whoever writes that key again must therefore wait for ever after any lost delete, or take the risk.
+Only a condition in the delete could protect the later object. That does protect `_SUCCESS` on a server that checks `If-Match` as it deletes, which MinIO does not. MinIO does honour a version, but without versioning every object has the same one. And a restored file has the key, the bytes and the ETag of the one that was to go.

@@ -7,6 +7,7 @@
 **A known issue.** Nothing is lost. The earlier files stay until all of the new ones have been read back, a copy of their `_SUCCESS` is kept under `_lockstep`, and the same command finishes the job.
 
 No order of requests avoids it. The bytes that readers will get can be read only once they are visible, and they may be visible only once the earlier `_SUCCESS` has gone. Checking any other copy of them says nothing about this one.
+A check of the upload's parts cannot either: S3 lists the checksums that it took on arrival, and a completion is itself a write that can be damaged. So up to the moment when the earlier `_SUCCESS` must go, a damaged job gets the same answers as a sound one, which must remove it.
 
 **Test.** `TestGapOnS3TheEarlierSuccessGoesBeforeTheNewFilesAreReadBack` in `internal/location` shows the gap. `TestEarlierFilesStayUntilTheNewOnesHaveBeenPublished` in `internal/location` holds the rest.
 

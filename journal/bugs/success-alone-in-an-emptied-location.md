@@ -8,6 +8,9 @@
 
 No request can close the rest. To fail after an emptying, it must depend on an object that the emptying deletes. S3's conditions are all on the key that is written, and `_SUCCESS` is absent both before and after. A copy depends on its source too, but a server that has opened the source goes on without it.
 
+**Why no fix is possible.** S3 has no request that empties a prefix. A tool lists it, and then deletes what it has listed. So take this order: the tool lists the job's files, the job publishes `_SUCCESS`, finds all of them, and ends, and the tool deletes them.
+Every answer that the job got is that of a run with no emptying, in which it must publish. That holds for any design, and even on a store with transactions over many keys.
+
 **Test.** `TestGapSuccessOfADeadJobCanStandAloneInAnEmptiedBucket` in `internal/location` shows the gap. `TestAbandoningAnEmptiedLocationStopsASuccessThatIsOnItsWay` there, and `TestWhoeverFollowsACoordinatorTakesBackASuccessThatStandsAlone` in `internal/coordinator`, hold what was closed.
 
 **Cost.** A few requests for a job that has lost its location.
