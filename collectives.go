@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"lockstep/internal/exchange"
-	"lockstep/internal/net/route"
 	"lockstep/internal/leftover"
+	"lockstep/internal/net/route"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/internal/watchdog"

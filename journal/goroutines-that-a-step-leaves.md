@@ -18,7 +18,7 @@ All but the chosen one were reasoned, and not built.
 
 **Goroutines that wait for the context.** One that reports progress until `ctx.Done()` is ordinary, so the step's context has to end. But to end it at once would make a goroutine that is reading give up without a word, which is the same loss.
 So it ends only when two looks find all of them idle: on a channel or a `WaitGroup`, in the program's own code. That is after the step's seals are durable, since their uploads have that context.
-A step that serves may need an idle goroutine until the round ends, as one that owns the handler's state. Its context stays, and only goroutines at work are waited for. Handlers carry no label.
+A step that serves may need an idle goroutine until the round ends, as one that owns the handler's state. Its context stays, and only goroutines at work are waited for. If calls came meanwhile, those do not fail the job either: the first version failed one whose handler kept a goroutine busy for 10 s. Handlers carry no label.
 
 A goroutine that `WaitGroup.Go` has made and that has not yet run shows none of the program's code, and is the likeliest one to be forgotten. It counts by its stack of one frame.
 
@@ -37,4 +37,4 @@ To look only before the commit would cost less. But a worker does not know which
 
 A program whose goroutine keeps the `Round` for good, as a ticker that logs its rank, was right and now fails. It cannot be told from one that will save at a later tick. The manual had told it to wait for its goroutines, and that a `Round` ends with its step.
 
-**Tests.** Those of `internal/leftover`, and `TestAGoroutinesFileFailsTheJobHoweverLateItComes` and `TestAHandlerStillHasItsStepsGoroutine` in `test/api`.
+**Tests.** Those of `internal/leftover`, and `TestAGoroutinesFileFailsTheJobHoweverLateItComes`, `TestAHandlerStillHasItsStepsGoroutine` and `TestAGoroutineThatAHandlerMayKeepAtWorkDoesNotFailTheJob` in `test/api`.

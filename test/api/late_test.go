@@ -156,6 +156,29 @@ func TestAHandlerStillHasItsStepsGoroutine(t *testing.T) {
 	}
 }
 
+// Rank 0's goroutine is never idle, and rank 3 calls until the others have finished.
+func TestAGoroutineThatAHandlerMayKeepAtWorkDoesNotFailTheJob(t *testing.T) {
+	t.Parallel()
+	_, err := locksteptest.Run(t, calling(1, func(ctx context.Context, r *lockstep.Round) (err error) {
+		serveSigned(r)
+		if r.Rank() == 0 {
+			go func() {
+				for ctx.Err() == nil {
+					time.Sleep(time.Millisecond)
+				}
+			}()
+		}
+		for r.Rank() == 3 && r.Unfinished() != 1 && err == nil {
+			time.Sleep(10 * time.Millisecond)
+			_, err = r.Call(ctx, 0, nil)
+		}
+		return err
+	}), locksteptest.Options{Ranks: 4}).Wait()
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 // The job should fail, as it does before its commit. This known issue is expected to show.
 func TestGapATimersFileAfterTheCommitDoesNotFailTheJob(t *testing.T) {
 	var timer *time.Timer
