@@ -168,10 +168,7 @@ func (m Model) workSeconds(phases []Phase) (total float64) {
 		if m.SharedStore {
 			seconds = max(seconds, n*(cpu+(read+written)*storeCPUPerByte)/float64(m.SharedCores))
 		}
-		// The route through the store keeps to S3's limits in any store. Its writes are fewer, and never the limit.
-		reads, _ := m.exchangeRequests(p)
-		if seconds = max(seconds, n*reads/limits.PrefixReads); m.SlowStore {
-			seconds = max(seconds, n*(reads+float64(p.Requests))/limits.PrefixReads)
+		if m.SlowStore {
 			seconds = max(seconds, max(read, written)/(busyConnections*limits.ConnectionRate), float64(p.Requests)/min(limits.PrefixReads/n, rankReads))
 		}
 		if m.Directory {
@@ -184,7 +181,9 @@ func (m Model) workSeconds(phases []Phase) (total float64) {
 		}
 		wait := hopSeconds
 		if slowRead, slowWrite := m.slowestRequests(); m.ViaStore {
-			wait += slowWrite + slowRead
+			// The route keeps to S3's limit on reads in any store. Its writes are fewer, and never the limit.
+			_, senders, _ := storeroute.Shape(m.Ranks)
+			wait += slowWrite + slowRead + n*float64(senders)/limits.PrefixReads
 		}
 		total += seconds + float64(p.AllToAlls)*m.hops()*wait
 	}

@@ -101,3 +101,13 @@ func TestAnExchangeThroughAQuickStoreStillKeepsTheRoutesPace(t *testing.T) {
 		t.Errorf("it takes %.0f s", seconds)
 	}
 }
+
+// A planner takes the difference for the time that a smaller round would save.
+func TestWorkAddsToTheTimeOfAnExchangeThroughTheStoreHoweverLittleItIs(t *testing.T) {
+	for _, on := range []limits.Limits{{}, lambda} {
+		m := Model{Limits: on, Ranks: 1000, ViaStore: true}
+		if m.Round([]Phase{{AllToAlls: 1, CPU: time.Second}}) <= m.Round([]Phase{{AllToAlls: 1}}) {
+			t.Errorf("it does not with %+v", on)
+		}
+	}
+}
