@@ -68,6 +68,8 @@ type Request struct {
 	// While a page is under way, it has a place among the asker's waiting requests, and wake is called if it is late.
 	place int
 	wake  func()
+	// endVote, unless it is nil, retracts its vote against the last server.
+	endVote func()
 }
 
 type server struct {
@@ -202,7 +204,7 @@ func (q *Request) asks(ctx context.Context, n, rank int, why Why) context.Contex
 	defer a.mu.Unlock()
 	if q.count(); n == len(q.servers) {
 		q.servers, q.told, q.late = append(q.servers, server{rank: rank}), false, ""
-		if n > 0 {
+		if q.retract(); n > 0 {
 			q.askedAt = q.waited
 			c := cause{q.group.work, q.servers[0].rank, why}
 			if a.copies[c] == nil {
@@ -227,6 +229,7 @@ func (q *Request) answeredBy(n int, others []int) {
 	for _, other := range others {
 		if rank := q.servers[other].rank; other < n && rank != Several {
 			a.findLate(rank)
+			a.passed[workOf{q.group.work, rank}] = true
 		}
 	}
 	if a.late[s.rank] {

@@ -194,11 +194,14 @@ const gracePerRank = 2 * time.Millisecond
 // siblings begins a group of so many requests to the owners.
 func (l *Lookup) siblings(work string, requests int) *ask.Group {
 	g := l.Asker.Group(work, requests)
-	if l.waves == 0 && l.Buckets.Filling != nil {
+	if g.Askers = l.askers(); l.waves == 0 && l.Buckets.Filling != nil {
 		g.Grace = max(gracePerRank*time.Duration(l.Asker.Ranks()), time.Since(l.began)/2)
 	}
 	return g
 }
+
+// askers returns how many ranks have rows to look up.
+func (l *Lookup) askers() int { return l.Asker.Ranks() - len(l.Buckets.Layout.Away) }
 
 func (l *Lookup) ask(ctx context.Context, streams []*stream) error {
 	siblings := l.siblings("answers", len(streams))

@@ -221,6 +221,7 @@ func (s *stream) askHeirs(ctx context.Context, numbers []int32) ([]answer, error
 	}
 	// Those with no keys are asked too. They are the measure of the others, and will be asked by other ranks anyway.
 	siblings, answers := s.Asker.Group("answers", len(parts)), make([]answer, len(parts))
+	siblings.Askers = s.askers()
 	running, ctx := errgroup.WithContext(ctx)
 	for i, part := range parts {
 		running.Go(func() error {

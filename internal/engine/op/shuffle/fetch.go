@@ -86,7 +86,7 @@ func (f *Filling) newFetch(buckets split.BucketSpan, each func(int64, []byte) er
 	g.large = semaphore.NewWeighted(g.largeSize)
 	for range tiers {
 		siblings := f.asker.Group(f.Name, makers)
-		siblings.Effort = f.remaking
+		siblings.Effort, siblings.Askers = f.remaking, min(f.Set.Partitions, f.asker.Ranks()-len(f.Away))
 		g.tiers = append(g.tiers, tier{siblings, make(chan struct{})})
 	}
 	return g
