@@ -32,7 +32,7 @@ var shrunk = []string{
 var shared = []string{"[pP]refix(Reads|Writes)", "gridFrom|gridAlwaysFrom", "?shortcutsUpTo", "?MachineRate"}
 
 // These are waits that grow with the ranks. The model waits as long as 1,000 would.
-var perRank = []string{"(reconnect|gap|rest|wait|deal|grace|hold|turn)PerRank"}
+var perRank = []string{"(reconnect|gap|rest|wait|lone|deal|grace|hold|turn)PerRank"}
 
 const mainWorkers = 1000
 

@@ -22,6 +22,9 @@ func (s *Server) Start() {
 // Filled returns once the round's Filling needs nothing more from its makers.
 func (s *Server) Filled(ctx context.Context) error { return s.filled.wait(ctx) }
 
+// FillEnded is closed when Filled would return. After Start, that is with the round at the latest.
+func (s *Server) FillEnded() <-chan struct{} { return s.filled.done }
+
 // given returns the rank's own tables among some buckets, in order.
 func (s *Server) given(buckets plan.Ranges) (holdings []*holding) {
 	for _, r := range s.Layout.Given(int(s.Round.Rank()), buckets) {

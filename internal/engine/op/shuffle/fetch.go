@@ -199,7 +199,12 @@ func (g *fetch) give(p page, asked *ask.Request, tiers []tier) error {
 	}
 	for _, t := range tiers {
 		if p.State != more && g.failed == nil && t.siblings.Answered(asked) {
-			close(t.most)
+			if close(t.most); t == g.tiers[0] {
+				g.flowing.happen()
+			}
+			if t == g.tiers[len(g.tiers)-1] {
+				g.nearlyIn.happen()
+			}
 		}
 	}
 	return g.failed

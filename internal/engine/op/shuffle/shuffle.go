@@ -127,6 +127,8 @@ type Filling struct {
 	morsels sync.Map     // of func() (*source, error), by maker and number
 	remade  sync.Map     // has those for which this rank has turned to a second maker
 	cutters op.Spares[Cutter]
+	// These happen when a Fetch has most makers' first morsels, and most makers' last.
+	flowing, nearlyIn *event
 
 	readers []*reader // guarded by the cache's mutex
 }
@@ -134,13 +136,30 @@ type Filling struct {
 // Add adds a fill. All are added before any is started, and before the round serves requests.
 // When the rank has made its own morsels of one, it starts the next.
 func (x *Exchange) Add(fill Fill) *Filling {
-	f := &Filling{Fill: fill, Exchange: x}
+	f := &Filling{Fill: fill, Exchange: x, flowing: newEvent(), nearlyIn: newEvent()}
 	if x.last != nil {
 		x.last.next = f
 	}
 	x.fillings[fill.ID], x.last = f, f
 	x.cache.use(fill.ID)
 	return f
+}
+
+// Flowing is closed once this rank has fetched the first morsels of most makers.
+func (f *Filling) Flowing() <-chan struct{} { return f.flowing.happened }
+
+// NearlyIn is closed once it has fetched the last morsels of most makers. Its link then has room, while it waits for the others.
+func (f *Filling) NearlyIn() <-chan struct{} { return f.nearlyIn.happened }
+
+// An event may be said to happen more than once.
+type event struct {
+	happened chan struct{}
+	happen   func()
+}
+
+func newEvent() *event {
+	happened := make(chan struct{})
+	return &event{happened, sync.OnceFunc(func() { close(happened) })}
 }
 
 // ErrRefused says that a rank has given up the round.
