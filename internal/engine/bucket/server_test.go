@@ -2,7 +2,6 @@ package bucket
 
 import (
 	"context"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,46 +13,15 @@ import (
 	"lockstep/locksteptest"
 )
 
-func TestBucketsAreCopiedAtOnceIfAllAskAndSeldomForOneBriefDoubt(t *testing.T) {
-	const buckets = 200
-	for _, c := range []struct{ ranks, askers, least, most int }{{16, 1, buckets, buckets}, {1000, 1000, buckets, buckets}, {1000, 1, 0, buckets / 4}} {
+func TestAnotherRanksRowsAreFetchedOnceTheOwnAreFlowingOrIn(t *testing.T) {
+	for _, test := range []struct{ flowing, in time.Duration }{{time.Second, time.Minute}, {time.Hour, time.Minute}} {
 		synctest.Test(t, func(t *testing.T) {
-			s := &Server{Config: Config{Layout: &Layout{Servers: place.Servers{Ranks: c.ranks}}}, wanted: map[split.BucketSpan]*task{}}
-			copied := 0
-			for b := range int64(buckets) {
-				ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
-				var others sync.WaitGroup
-				for range c.askers - 1 {
-					others.Go(func() { _ = s.hesitate(ctx, split.BucketSpan{From: b, To: b + 1}) })
-				}
-				if s.hesitate(ctx, split.BucketSpan{From: b, To: b + 1}) == nil {
-					copied++
-				}
-				others.Wait()
-				cancel()
-			}
-			if copied < c.least || copied > c.most {
-				t.Errorf("%d of %d ranks ask, and %d of %d buckets are copied", c.askers, c.ranks, copied, buckets)
-			}
-			if err := s.hesitate(t.Context(), split.BucketSpan{From: buckets, To: buckets + 1}); err != nil {
-				t.Errorf("an asker that stays gets %v", err)
-			}
-		})
-	}
-}
-
-func TestALateOwnersRowsAreFetchedOnlyAfterTheOwnAndAMissingOnesSooner(t *testing.T) {
-	const ownFill = time.Minute
-	for _, test := range []struct {
-		ranks              int
-		missingAfter, want time.Duration
-	}{{16, time.Hour, ownFill}, {1016, time.Hour, ownFill}, {16, 0, 0}, {16, time.Second, time.Second}, {1016, 0, 10 * time.Second}} {
-		synctest.Test(t, func(t *testing.T) {
-			s := &Server{Config: Config{Layout: &Layout{}}, ctx: t.Context(), filled: newTask(), refetching: make(chan struct{}, 1)}
-			s.Layout.Ranks = test.ranks
-			s.start.Do(func() { time.AfterFunc(ownFill, func() { _ = s.filled.end(nil) }) })
+			flowing := make(chan struct{})
+			defer time.AfterFunc(test.flowing, func() { close(flowing) }).Stop()
+			s := &Server{Config: Config{Flowing: flowing}, ctx: t.Context(), filled: newTask(), refetching: make(chan struct{}, 1)}
+			s.start.Do(func() { time.AfterFunc(test.in, func() { _ = s.filled.end(nil) }) })
 			began := time.Now()
-			if waited := s.awaitTurn(func() bool { return time.Since(began) >= test.missingAfter }); time.Since(began) != test.want || waited != (test.want > 0) {
+			if waited := s.awaitTurn(); time.Since(began) != min(test.flowing, test.in) || !waited {
 				t.Errorf("%+v: it waited for %v", test, time.Since(began))
 			}
 		})

@@ -195,6 +195,28 @@ func TestALinkThatIsNotKnownOrNotBusyGetsAllRequestsAtOnce(t *testing.T) {
 	}
 }
 
+func TestReadingAheadGivesWayToAFillWhoseInputIsOverdue(t *testing.T) {
+	b, nearlyIn, in := newBucket(t, 6), make(chan struct{}), make(chan struct{})
+	ctx, f := store.WithClient(t.Context(), b.client), Fetcher{Room: 6 * b.size, LinkRate: 4 * b.size}
+	f.Add(ctx, b.inputs[:1])
+	f.GiveWay(Fill{NearlyIn: nearlyIn, In: in, First: b.size})
+	f.Add(ctx, b.inputs[1:])
+	t.Cleanup(f.Start())
+	end := sync.OnceFunc(func() { close(in) })
+	defer end()
+	b.expect(0)
+	time.Sleep(time.Second) // It is due in half of that.
+	b.expect()
+	close(b.gates[0])
+	b.expect(1)
+	close(b.gates[1])
+	b.expect()
+	close(nearlyIn)
+	b.expect(2)
+	end()
+	<-b.arrived // beside the last one, which is overdue
+}
+
 func TestNoMoreIsFetchedThanThereIsRoomFor(t *testing.T) {
 	b := newBucket(t, 4)
 	b.open()

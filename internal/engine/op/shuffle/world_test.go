@@ -149,6 +149,9 @@ func (r *rank) Missing(other lockstep.Rank) bool {
 
 func (r *rank) Call(ctx context.Context, to lockstep.Rank, request []byte) ([]byte, error) {
 	server := r.ranks[to]
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	defer context.AfterFunc(r.ctx, end)() // A call ends with its round.
 	travel := func() error { return sleep(ctx, (r.latency+server.latency)/2+rand.N(r.latency+server.latency)/2) }
 	if err := travel(); err != nil {
 		return nil, err
