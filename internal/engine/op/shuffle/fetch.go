@@ -130,12 +130,11 @@ func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker int) 
 
 // makersOf places the nth morsel of a first maker like a bucket of its partition, so that each has another second maker. Neighbouring
 // buckets share theirs if ranks are few, so morsels take every seventh, and those of a round's next fill begin at the other end.
-func (f *Filling) makersOf(maker, n int) (_ place.Servers, bucket int) {
-	ranks := f.asker.Ranks()
+func (f *Filling) makersOf(maker, n int) (_ *seating, morsel int) {
 	if f.ID%2 == 1 {
 		n = place.Cut - 1 - n%place.Cut
 	}
-	return place.Servers{Buckets: ranks * place.Cut, Ranks: ranks, Away: f.Away}, maker*place.Cut + 7*n%place.Cut
+	return f.seating, f.seating.seatOf[maker]*place.Cut + 7*n%place.Cut
 }
 
 // morsel fetches one from a request on, page by page.

@@ -9,6 +9,7 @@
 //	cache.go    the pieces that a worker keeps
 //	reader.go   when a maker reads, and whom it waits for when it is out of room
 //	serve.go    a request for a page of pieces, and its reply
+//	makers.go   who makes a morsel if its first maker is late
 //	fetch.go    all pages from all makers
 //	offer.go    first pages that come unasked, where a trip takes long
 package shuffle
@@ -128,6 +129,7 @@ type Filling struct {
 	makers, mostMorsels int
 
 	next    *Filling
+	seating *seating
 	started sync.Once
 	refused atomic.Bool
 	making  atomic.Int64 // the mean time that its own morsels have taken
@@ -143,7 +145,7 @@ type Filling struct {
 // Add adds a fill. All are added before any is started, and before the round serves requests.
 // When the rank has made its own morsels of one, it starts the next.
 func (x *Exchange) Add(fill Fill) *Filling {
-	f := &Filling{Fill: fill, Exchange: x, flowing: newEvent(), nearlyIn: newEvent()}
+	f := &Filling{Fill: fill, Exchange: x, seating: newSeating(x.asker.Ranks(), fill.Away), flowing: newEvent(), nearlyIn: newEvent()}
 	for _, morsels := range f.Morsels {
 		f.makers, f.mostMorsels = f.makers+min(morsels, 1), max(f.mostMorsels, morsels)
 	}
