@@ -87,7 +87,7 @@ func (f *Filling) newFetch(buckets split.BucketSpan, each func(int64, []byte) er
 	g.large = semaphore.NewWeighted(g.largeSize)
 	for range f.mostMorsels {
 		siblings := f.asker.Group(f.Name, f.makers)
-		siblings.Effort = f.remaking
+		siblings.Effort, siblings.Askers = f.remaking, min(f.Set.Partitions, f.asker.Ranks()-len(f.Away))
 		g.tiers = append(g.tiers, tier{siblings, make(chan struct{})})
 	}
 	return g
@@ -130,12 +130,11 @@ func (g *fetch) follow(ctx context.Context, running *errgroup.Group, maker int) 
 
 // makersOf places the nth morsel of a first maker like a bucket of its partition, so that each has another second maker. Neighbouring
 // buckets share theirs if ranks are few, so morsels take every seventh, and those of a round's next fill begin at the other end.
-func (f *Filling) makersOf(maker, n int) (_ place.Servers, bucket int) {
-	ranks := f.asker.Ranks()
+func (f *Filling) makersOf(maker, n int) (_ *seating, morsel int) {
 	if f.ID%2 == 1 {
 		n = place.Cut - 1 - n%place.Cut
 	}
-	return place.Servers{Buckets: ranks * place.Cut, Ranks: ranks, Away: f.Away}, maker*place.Cut + 7*n%place.Cut
+	return f.seating, f.seating.seatOf[maker]*place.Cut + 7*n%place.Cut
 }
 
 // morsel fetches one from a request on, page by page.
@@ -200,7 +199,12 @@ func (g *fetch) give(p page, asked *ask.Request, tiers []tier) error {
 	}
 	for _, t := range tiers {
 		if p.State != more && g.failed == nil && t.siblings.Answered(asked) {
-			close(t.most)
+			if close(t.most); t == g.tiers[0] {
+				g.flowing.happen()
+			}
+			if t == g.tiers[len(g.tiers)-1] {
+				g.nearlyIn.happen()
+			}
 		}
 	}
 	return g.failed

@@ -9,6 +9,7 @@
 //	cache.go    the pieces that a worker keeps
 //	reader.go   when a maker reads, and whom it waits for when it is out of room
 //	serve.go    a request for a page of pieces, and its reply
+//	makers.go   who makes a morsel if its first maker is late
 //	fetch.go    all pages from all makers
 //	offer.go    first pages that come unasked, where a trip takes long
 package shuffle
@@ -131,12 +132,15 @@ type Filling struct {
 	makers, mostMorsels int
 
 	next    *Filling
+	seating *seating
 	started sync.Once
 	refused atomic.Bool
 	making  atomic.Int64 // the mean time that its own morsels have taken
 	morsels sync.Map     // of func() (*source, error), by maker and number
 	remade  sync.Map     // has those for which this rank has turned to a second maker
 	cutters op.Spares[Cutter]
+	// These happen when a Fetch has most makers' first morsels, and most makers' last.
+	flowing, nearlyIn *event
 
 	readers []*reader // guarded by the cache's mutex
 }
@@ -144,7 +148,7 @@ type Filling struct {
 // Add adds a fill. All are added before any is started, and before the round serves requests.
 // When the rank has made its own morsels of one, it starts the next.
 func (x *Exchange) Add(fill Fill) *Filling {
-	f := &Filling{Fill: fill, Exchange: x}
+	f := &Filling{Fill: fill, Exchange: x, seating: newSeating(x.asker.Ranks(), fill.Away), flowing: newEvent(), nearlyIn: newEvent()}
 	for _, morsels := range f.Morsels {
 		f.makers, f.mostMorsels = f.makers+min(morsels, 1), max(f.mostMorsels, morsels)
 	}
@@ -154,6 +158,23 @@ func (x *Exchange) Add(fill Fill) *Filling {
 	x.fillings[fill.ID], x.last = f, f
 	x.cache.use(fill.ID)
 	return f
+}
+
+// Flowing is closed once this rank has fetched the first morsels of most makers.
+func (f *Filling) Flowing() <-chan struct{} { return f.flowing.happened }
+
+// NearlyIn is closed once it has fetched the last morsels of most makers. Its link then has room, while it waits for the others.
+func (f *Filling) NearlyIn() <-chan struct{} { return f.nearlyIn.happened }
+
+// An event may be said to happen more than once.
+type event struct {
+	happened chan struct{}
+	happen   func()
+}
+
+func newEvent() *event {
+	happened := make(chan struct{})
+	return &event{happened, sync.OnceFunc(func() { close(happened) })}
 }
 
 // ErrRefused says that a rank has given up the round.
