@@ -25,7 +25,7 @@ var shrunk = []string{
 	// Memory that a worker touches whatever it needs.
 	"hugeHeap",
 	// Bytes a second.
-	"[cC]onnectionRate", "compressBelow", "coreRate", "ratePerStoreConn", "leastRate", "?MachineRate",
+	"[cC]onnectionRate", "compressBelow", "coreRate", "ratePerStoreConn", "leastRate", "?briskLink", "?MachineRate",
 }
 
 // These go by the number of workers: the model has its share of a prefix's requests, and the topology of 1,000.

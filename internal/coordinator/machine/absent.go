@@ -145,6 +145,32 @@ func (m *Machine) closeAbsent() {
 	m.saveRound()
 }
 
+// noteDeath is for a worker that was lost before its deadline.
+func (m *Machine) noteDeath() {
+	m.diedAt = append(m.diedAt, m.now)
+	m.diedAt = m.diedAt[max(len(m.diedAt)-m.manyDeaths(), 0):]
+}
+
+// manyDeaths is more than one machine's or one gateway's workers.
+func (m *Machine) manyDeaths() int {
+	const oneIn, least = 8, 3
+	return max(len(m.ranks)/oneIn, least)
+}
+
+// urgent returns the silent workers for which the detector should not wait long. Where many have died lately, one more that is silent is most likely dead too.
+func (m *Machine) urgent() (silent []wire.Rank) {
+	const lately = 20 * time.Second
+	if len(m.diedAt) < m.manyDeaths() || m.now-m.diedAt[0] > lately || m.phase != running || !m.mayClose() {
+		return m.holdsUpAlone()
+	}
+	for r := range wire.Rank(len(m.ranks)) {
+		if m.ranks[r].silent {
+			silent = append(silent, r)
+		}
+	}
+	return silent
+}
+
 // holdsUpAlone returns the silent workers, if the round waits for nobody else and could do without them.
 func (m *Machine) holdsUpAlone() (silent []wire.Rank) {
 	if m.phase != running || !m.mayClose() {

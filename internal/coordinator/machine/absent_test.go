@@ -192,3 +192,24 @@ func TestAWorkerIsBehindOnlyIfMostOthersCameBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentWorkerIsGivenUpSoonerOnceManyHaveDied(t *testing.T) {
+	for name, c := range map[string]struct {
+		deaths  int
+		ago     time.Duration
+		evicted bool
+	}{"many": {3, 0, true}, "a few": {2, 0, false}, "long ago": {3, time.Minute, false}} {
+		s, others := newHarness(t, 6).needing(1), []Conn{1, 2}
+		for conn := Conn(4); conn <= 6; conn++ {
+			if int(conn) < 4+c.deaths {
+				s.Closed(conn, true)
+			} else {
+				others = append(others, conn)
+			}
+		}
+		s.pass(c.ago, append([]Conn{3}, others...), nil)
+		if s.pass(1700*time.Millisecond, others, nil); (s.ranks[2].incarnation == 0) != c.evicted {
+			t.Errorf("%s: its rank is held by %d", name, s.ranks[2].incarnation)
+		}
+	}
+}

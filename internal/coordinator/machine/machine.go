@@ -167,6 +167,8 @@ type Machine struct {
 	meter    meter
 	yielder  yielder
 	store    storeWatch
+	// diedAt has when the last manyDeaths workers were lost before their deadlines.
+	diedAt []time.Duration
 }
 
 // New returns the machine of the coordinator whose takeover is the last

@@ -483,6 +483,7 @@ func (m *Machine) replace(r wire.Rank, reason string) {
 	if s.diedYoung = !planned && !aged; s.diedYoung {
 		s.cutOffFor = 0
 		s.faults.note(m.now, worked)
+		m.noteDeath()
 	}
 	redoes := m.phase == running && m.lossCostsRound()
 	// Workers of different ages would each end an attempt in turn, and none would show that the round is too long.

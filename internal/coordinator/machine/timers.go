@@ -215,7 +215,7 @@ func (m *Machine) launchDue(r wire.Rank) bool {
 // replaceFailed acts on the failure detector's verdict.
 func (m *Machine) replaceFailed() {
 	m.detector.Connected = len(m.conns) > 0
-	verdict := m.detector.Judge(m.holdsUpAlone()...)
+	verdict := m.detector.Judge(m.urgent()...)
 	m.probing = m.detector.WantsProbes()
 	if verdict.Isolated {
 		m.Resign()

@@ -54,6 +54,23 @@ func (l *Layout) Given(rank int, buckets plan.Ranges) (given []split.BucketSpan)
 	return given
 }
 
+// Divide cuts each of a rank's ranges into at most n, between the parts that Heirs gives. Other ranks then have another Layout, so they must not ask it for keys.
+func (l *Layout) Divide(rank, n int) {
+	var ranges []Range
+	for _, r := range l.Ranges {
+		if r.Owner != rank {
+			ranges = append(ranges, r)
+			continue
+		}
+		parts := l.Heirs(r)
+		for some := range slices.Chunk(parts, (len(parts)+n-1)/n) {
+			r.From, r.To = some[0].From, some[len(some)-1].To
+			ranges = append(ranges, r)
+		}
+	}
+	l.Ranges = ranges
+}
+
 // Heirs divides a range by its buckets' second servers. They own these parts if the range's Owner goes away.
 func (l *Layout) Heirs(r Range) (parts []Range) {
 	for b := r.From; b < r.To; b++ {

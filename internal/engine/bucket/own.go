@@ -172,6 +172,13 @@ func (s *Server) Save(ctx context.Context, ranges []split.BucketSpan) (plan.Done
 	if !known || !s.Saves || done.Where != nil {
 		return plan.Done{}, nil
 	}
+	if h := holdings[0]; !own {
+		h.saving.Lock()
+		defer h.saving.Unlock()
+		if done.Where = h.saved; done.Where != nil {
+			return done, nil
+		}
+	}
 	var sections []section
 	for _, h := range holdings {
 		// Every new worker loads the rows, so on a slow link they are compressed even if the shuffle is not.
@@ -185,10 +192,12 @@ func (s *Server) Save(ctx context.Context, ranges []split.BucketSpan) (plan.Done
 		return plan.Done{}, err
 	}
 	if done.Where = lockstep.Encode(w); own {
-		s.Round.Post(lockstep.Encode(done), w.Object)
+		if err := s.Post(ctx, lockstep.Encode(done), w.Object); err != nil {
+			return plan.Done{}, err
+		}
 	}
 	for _, h := range holdings {
-		h.unsaved.pieces, h.unsaved.sections = nil, nil
+		h.unsaved.pieces, h.unsaved.sections, h.saved = nil, nil, done.Where
 	}
 	return done, nil
 }

@@ -91,8 +91,12 @@ type Orders struct {
 	Lasting time.Duration `json:",omitempty"`
 	// Hasty says that workers keep dying, so that each morsel is worth a seal, even if that ends a file.
 	Hasty bool `json:",omitempty"`
+	// SaveFills says that they die so often that a fill's morsels, and the second copies that are fetched of them, are worth saving.
+	SaveFills bool `json:",omitempty"`
 	// Successor says that its rank has had another worker in this round.
 	Successor bool `json:",omitempty"`
+	// Done is for a successor, and has the rank's buckets for which all work of the round is sealed.
+	Done Ranges `json:",omitempty"`
 }
 
 // A Deal is a part of some Share: a morsel of the Scanning, or else all the other work for some Buckets.

@@ -51,3 +51,17 @@ func TestWavesAreSmallOnlyWhereTheUplinkIsTheLimitAndRequestsAreNot(t *testing.T
 		}
 	}
 }
+
+func TestAFillHasMoreMorselsOnASlowLinkAmongFewRanks(t *testing.T) {
+	const mbit = 1e6 / 8
+	for name, c := range map[string]struct {
+		ranks int
+		rate  int64
+		finer bool
+	}{"a slow link": {16, 8 * mbit, true}, "a brisk one": {16, 200 * mbit, false}, "many ranks": {1000, 8 * mbit, false}} {
+		p := mainJob(t, c.ranks, lockstep.Limits{LinkRate: c.rate, Memory: 8 * plan.GiB})
+		if n := p.finerMorsels(skew.Probe, p.Sides[skew.Probe].Splits(c.ranks)[3], 1); n > 1 != c.finer {
+			t.Errorf("%s: %d morsels", name, n)
+		}
+	}
+}

@@ -32,7 +32,11 @@ func (s *rankRound) addFills(ctx context.Context) {
 	for at, w := range s.Work {
 		if w.Action == plan.Filling || w.Action == plan.Reflagging {
 			f := &filler{rankRound: s, at: at}
-			s.fills[at], f.from = f, exchange.Add(f.describe(ctx))
+			fill := f.describe(ctx)
+			if fill.Successor = s.orders.isSuccessor; w.Action == plan.Filling {
+				fill.Shelf = shelf{s.notes, at, s.orders.when(ctx, savesFills)}
+			}
+			s.fills[at], f.from = f, exchange.Add(fill)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,19 +30,49 @@ func (s *rankRound) ownBuckets() *holder {
 	return &holder{rankRound: s, of: s.rank, ranges: s.buckets.Layout.Given(s.rank, plan.Below(s.buckets.Layout.Buckets))}
 }
 
-// takeBuckets does those that the rank is dealt, one deal after another.
+// A worker that takes over in mid-round may be lost in its turn, and others may have time for some of its buckets. So it seals them in ownParts.
+// While one output is uploaded the next is made, which makes mostWriting.
+const ownParts, mostWriting = 4, 2
+
+// worksInParts reports whether it does so. No rank asks for keys in such a round.
+func (s *rankRound) worksInParts() bool {
+	return s.newcomer && !s.round.Replaying() && s.find(plan.Loading) >= 0
+}
+
+// takeBuckets does those that the rank is dealt. They go side by side, since each mostly waits for the slowest maker.
 func (s *rankRound) takeBuckets(ctx context.Context) error {
-	return s.orders.eachDeals(ctx, false, func(deals []plan.Deal) error {
+	taking, ctx := errgroup.WithContext(ctx)
+	_ = s.orders.eachDeals(ctx, false, func(deals []plan.Deal) error {
 		for _, deal := range deals {
-			ctx, end := s.orders.until(ctx, lacks(deal.ID))
-			err := (&holder{rankRound: s, of: deal.Share, ranges: []split.BucketSpan{deal.Buckets}}).standIn(ctx)
-			if end(); err != nil {
+			taking.Go(func() error {
+				ctx, end := s.orders.until(ctx, lacks(deal.ID))
+				defer end()
+				err := (&holder{rankRound: s, of: deal.Share, ranges: []split.BucketSpan{deal.Buckets}}).standIn(ctx)
+				if err == nil {
+					s.say(plan.Seal{Says: plan.Dropped, Deal: deal.ID}) // in case any of it is not sealed
+				}
 				return err
-			}
-			s.say(plan.Seal{Says: plan.Dropped, Deal: deal.ID}) // in case any of it is not sealed
+			})
 		}
 		return nil
 	})
+	return taking.Wait()
+}
+
+// parts returns the holders among which the rank's own rows and decisions are divided.
+func (h *holder) parts() (parts []*holder) {
+	if !h.worksInParts() {
+		return []*holder{h}
+	}
+	for i := range h.ranges {
+		parts = append(parts, &holder{rankRound: h.rankRound, of: h.of, ranges: h.ranges[i : i+1]})
+	}
+	return parts
+}
+
+// isDone is the condition that others have sealed all of the holder's work.
+func (h *holder) isDone(o *plan.Orders) bool {
+	return len(o.Done) > 0 && o.Done.Covers(plan.RangesOf(h.ranges...))
 }
 
 // among returns the holder's ranges that are among some buckets.
@@ -101,11 +132,20 @@ func (h *holder) do(ctx context.Context) error {
 		return h.unlessLeft(ctx, err)
 	})
 	working.Go(func() error {
-		err := h.takeRows(ctx)
-		if <-built; err == nil && fits {
-			err = h.settle(ctx)
+		parts, ctx := errgroup.WithContext(ctx)
+		parts.SetLimit(mostWriting)
+		for _, part := range h.parts() {
+			parts.Go(func() error {
+				ctx, end := h.orders.until(ctx, part.isDone)
+				defer end()
+				err := part.takeRows(ctx)
+				if <-built; err == nil && fits {
+					err = part.settle(ctx)
+				}
+				return h.unlessLeft(ctx, err)
+			})
 		}
-		return h.unlessLeft(ctx, err)
+		return parts.Wait()
 	})
 	return working.Wait()
 }
@@ -150,10 +190,14 @@ func (h *holder) save(ctx context.Context, may func() bool) (err error) {
 		return nil
 	}
 	seal := h.sealOf(at)
-	if seal.Done, err = h.buckets.Save(ctx, h.among(h.Work[at].Buckets)); len(seal.Where) > 0 && may() {
-		h.say(seal)
+	if seal.Done, err = h.buckets.Save(ctx, h.among(h.Work[at].Buckets)); len(seal.Where) == 0 || !may() {
+		return err
 	}
-	return err
+	if h.say(seal); h.of == h.rank {
+		return nil
+	}
+	// Whoever loads the copy cannot seal it, so this comes second.
+	return h.notes.add(ctx, func(own *note) { own.Copies = append(own.Copies, savedCopy{h.ranges[0], seal.Where}) })
 }
 
 // takeRows does the Loading and the Reflagging, side by side.
@@ -207,8 +251,15 @@ func (h *holder) settle(ctx context.Context) (err error) {
 
 // write does some work whose rows fill gives to an output, and seals it with all of its files.
 func (h *holder) write(ctx context.Context, seal plan.Seal, fill func(*output, *plan.Done) error) error {
+	select {
+	case h.writing <- struct{}{}:
+		defer func() { <-h.writing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	h.sink.Lock()
-	defer h.sink.Unlock()
+	unlock := sync.OnceFunc(h.sink.Unlock)
+	defer unlock()
 	out, err := h.newOutput(ctx, seal.Work, h.of != h.rank, func(*plan.Orders) bool { return false })
 	if err != nil {
 		return err
@@ -217,5 +268,7 @@ func (h *holder) write(ctx context.Context, seal plan.Seal, fill func(*output, *
 	if err := fill(out, &seal.Done); err != nil || len(seal.Units) == 0 {
 		return err
 	}
-	return out.await(out.end(seal))
+	sent := out.end(seal)
+	unlock()
+	return out.await(sent)
 }

@@ -30,7 +30,7 @@ func newOrders() *orders {
 
 // follow takes new ones until ctx ends or they say to stop.
 func (o *orders) follow(ctx context.Context, from <-chan []byte) error {
-	for next := (plan.Orders{}); !next.Stop; {
+	for !o.now().Stop {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -38,21 +38,47 @@ func (o *orders) follow(ctx context.Context, from <-chan []byte) error {
 			if !ok {
 				return lockstep.Fatal(errors.New("a program that has the Step of a join or a query needs its Deal too"))
 			}
-			next = plan.Orders{}
-			if err := exactjson.Unmarshal(data, &next); err != nil {
-				return lockstep.Fatal(err)
+			if err := o.take(data); err != nil {
+				return err
 			}
 		}
-		o.change(func(last *plan.Orders) {
-			// A new coordinator may allow more again, but a file cannot leave a morsel out.
-			next.Keep, next.Quit = min(next.Keep, last.Keep), next.Quit || last.Quit
-			if next.WindUp {
-				next.Keep = 0
-			}
-			*last = next
-		})
 	}
 	return nil
+}
+
+// takeWaiting takes those that have come already, as a successor's mostly have when it begins.
+func (o *orders) takeWaiting(from <-chan []byte) error {
+	select {
+	case data, ok := <-from:
+		if ok {
+			return o.take(data)
+		}
+	default:
+	}
+	return nil
+}
+
+func (o *orders) take(data []byte) error {
+	var next plan.Orders
+	if err := exactjson.Unmarshal(data, &next); err != nil {
+		return lockstep.Fatal(err)
+	}
+	o.change(func(last *plan.Orders) {
+		// A new coordinator may allow more again, but a file cannot leave a morsel out.
+		next.Keep, next.Quit = min(next.Keep, last.Keep), next.Quit || last.Quit
+		if next.WindUp {
+			next.Keep = 0
+		}
+		*last = next
+	})
+	return nil
+}
+
+// now returns the last, which the caller must not change.
+func (o *orders) now() plan.Orders {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.last
 }
 
 // change runs something under the lock, and has all conditions looked at again. So those may read whatever else it sets.
@@ -71,6 +97,8 @@ func (o *orders) hold(condition func(*plan.Orders) bool) (bool, <-chan struct{})
 	return condition(&o.last), o.changed
 }
 
+func (o *orders) isSuccessor() bool { return o.now().Successor }
+
 // await reports false if ctx ends before a condition is true.
 func (o *orders) await(ctx context.Context, condition func(*plan.Orders) bool) bool {
 	for {
@@ -84,6 +112,17 @@ func (o *orders) await(ctx context.Context, condition func(*plan.Orders) bool) b
 			return false
 		}
 	}
+}
+
+// when returns a channel that is closed once a condition is true, unless ctx ends before.
+func (o *orders) when(ctx context.Context, condition func(*plan.Orders) bool) <-chan struct{} {
+	holds := make(chan struct{})
+	go func() {
+		if o.await(ctx, condition) {
+			close(holds)
+		}
+	}()
+	return holds
 }
 
 // until returns a context that is called off once a condition is true.

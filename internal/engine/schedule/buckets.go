@@ -2,17 +2,17 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
-	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
 )
 
-// A bucketDealer deals all the work that is not a Scanning. It has no steps by which to tell a worker's pace, so
-// it waits until most owners are through. The buckets of the others then go to their second servers, a few to each.
+// A bucketDealer deals all the work that is not a Scanning. It has no steps by which to tell a worker's pace, so it waits until most owners
+// are through. The buckets of the others then go to their second servers, a few to each. Those of a lost worker go to whoever is through.
 type bucketDealer struct {
 	*Dealer
 	servers place.Servers
@@ -26,6 +26,8 @@ type bucketDealer struct {
 	someAt time.Duration
 	// lostAt is when the first worker was replaced. lasting is as in a plan.Orders.
 	lostAt, lasting time.Duration
+	// savesFills is as in a plan.Orders. anyLoaded says that some buckets have joined the rows of a Loading.
+	savesFills, anyLoaded bool
 }
 
 // A lot is the buckets of one owner.
@@ -35,6 +37,8 @@ type lot struct {
 	lacking, unsettled plan.Ranges
 	// undecided are those that a later round needs, even if this one covers all of its rows.
 	undecided plan.Ranges
+	// needsMakers says that some have yet to take rows that pass, or to be saved.
+	needsMakers bool
 	// parts is nil until it is dealt.
 	parts []*bucketDeal
 }
@@ -72,26 +76,40 @@ func (b *bucketDealer) recount(rank int) {
 	}
 	l.undecided = lacks(round.find(plan.Deciding), b.progress.Set.Undecided, nil)
 	l.unsettled = lacks(len(round.Work), l.undecided.Within(b.settling), nil)
-	if l.lacking = lacks(round.find(plan.Loading), round.bucketsOf(plan.Loading), nil); b.rows.at < 0 { // Only their owner hears a Scanning's keys.
+	l.lacking = lacks(round.find(plan.Loading), round.bucketsOf(plan.Loading), nil)
+	if l.needsMakers = len(l.lacking) > 0; b.rows.at < 0 { // Only their owner hears a Scanning's keys.
 		l.lacking = l.lacking.Union(l.unsettled)
 	}
 	if at := round.filling(); at >= 0 {
 		l.lacking = l.lacking.Union(lacks(at, round.Work[at].Buckets, func(s *Seal) bool { return round.Final || len(s.Where) > 0 }))
+		unsaved := lacks(at, round.Work[at].Buckets, func(s *Seal) bool { return len(s.Where) > 0 })
+		l.needsMakers = l.needsMakers || len(unsaved) > 0 && (b.rows.at >= 0 || len(l.lacking) > 0)
 	}
 }
 
 func (b *bucketDealer) sealed(at int, s *Seal) {
 	l := b.lots[s.Share]
 	lacked := len(l.lacking) > 0
-	l.seals[at] = append(l.seals[at], s)
+	l.seals[at], b.anyLoaded = append(l.seals[at], s), b.anyLoaded || at == b.progress.Planned.find(plan.Loading)
 	if b.recount(s.Share); lacked && len(l.lacking) == 0 {
 		b.done++
+	}
+	if owner := b.workers[s.Share]; owner.successor && b.progress.Planned.find(plan.Loading) >= 0 && owner.id != s.Worker {
+		owner.stale = true
 	}
 	for _, part := range l.parts {
 		if part.held && !l.lacking.Meets(plan.RangesOf(part.Buckets)) {
 			b.drop(b.workers[part.tried[len(part.tried)-1]], func(other *bucketDeal) bool { return other == part })
 		}
 	}
+}
+
+// doneOf returns a plan.Orders' Done.
+func (b *bucketDealer) doneOf(rank int) plan.Ranges {
+	if b.progress.Planned.find(plan.Loading) < 0 {
+		return nil
+	}
+	return b.served[rank].Without(b.lots[rank].lacking)
 }
 
 // drop takes some deals from a worker.
@@ -106,18 +124,6 @@ func (b *bucketDealer) drop(w *worker, lets func(*bucketDeal) bool) {
 }
 
 func (b *bucketDealer) anyDone() bool { return b.done > 0 }
-
-// noteLoss gives the round up if half of the workers have been lost, one after another, before any bucket has taken its new pass.
-// A bucket needs one worker for all of a pass, and each loss slows the others down, so such a round might never end. A smaller one can.
-func (b *bucketDealer) noteLoss() {
-	const leastLosses, atOnce = 4, 4 * time.Second
-	b.lostAt = min(b.lostAt, b.now)
-	passes := &b.progress.Planned.Passes
-	isNew := len(passes[skew.Build].Morsels)+len(passes[skew.Probe].Morsels) > 0 && b.done == 0 && b.rows.counted == 0
-	if isNew && b.lost >= max(len(b.workers)/2, leastLosses) && b.now-b.lostAt > atOnce && !b.isPatient() && !b.stops {
-		b.lasting = b.now * time.Duration(len(b.workers)) / time.Duration(b.lost)
-	}
-}
 
 // isSettled reports whether a round that covers all of its rows needs nothing more of a rank's own work.
 func (b *bucketDealer) isSettled(rank int) bool {
@@ -146,7 +152,7 @@ func (b *bucketDealer) areOver() bool {
 		}
 		for _, part := range l.parts {
 			awaitsWorker := len(part.tried) == 0 && !owner.rested
-			if l.lacking.Meets(plan.RangesOf(part.Buckets)) && (awaitsWorker || b.isUnderWay(part) || b.heirOf(part) != nil) {
+			if l.lacking.Meets(plan.RangesOf(part.Buckets)) && (awaitsWorker || b.isUnderWay(part) || b.heirOf(part, math.MaxInt) != nil) {
 				return false
 			}
 		}
@@ -158,15 +164,15 @@ func (b *bucketDealer) isUnderWay(part *bucketDeal) bool {
 	return part.held && !b.workers[part.tried[len(part.tried)-1]].Missing
 }
 
-// heirOf returns the next server of some buckets that could take them now, if there is one.
-func (b *bucketDealer) heirOf(part *bucketDeal) (heir *worker) {
+// heirOf returns the next server of some buckets that could take them now, if there is one. It has fewer than so many deals.
+func (b *bucketDealer) heirOf(part *bucketDeal, deals int) (heir *worker) {
 	if len(part.tried) >= mostLosses {
 		return nil
 	}
 	for rank := range b.servers.Of(int(part.Buckets.From)) {
 		w := b.workers[rank]
 		// Beside a Scanning they are only filled, and whoever has answered for them has done most of that.
-		if rank == part.Share || !w.isLive() || !w.rested && b.rows.at < 0 || slices.Contains(part.tried, rank) {
+		if rank == part.Share || !w.isLive() || !w.rested && b.rows.at < 0 || len(w.buckets) >= deals || slices.Contains(part.tried, rank) {
 			continue
 		}
 		if b.rows.at < 0 || !w.isBehind() {
@@ -189,13 +195,19 @@ func (b *bucketDealer) isLate(owner *worker) bool {
 	case b.rows.at >= 0:
 		return b.ending != never && (owner.isBehind() || owner.rested || b.now-b.ending > b.patience())
 	case owner.Missing || owner.successor || owner.rested:
-		return b.mostAt != never
+		return b.mostAt != never || b.done > 0
 	}
 	return b.now-b.mostAt > b.patience() && b.done > 0 || b.now/unsure > b.someAt+b.patience()
 }
 
+// mostDeals is how many a worker has at once, unless they are only to be filled. The first that is through would otherwise get them all.
+const mostDeals = 4
+
 func (b *bucketDealer) deal() {
-	gone := 0
+	gone, most := 0, mostDeals
+	if b.rows.at >= 0 {
+		most = math.MaxInt
+	}
 	for rank, w := range b.workers {
 		if len(b.lots[rank].lacking) > 0 && (w.Missing || w.rested) {
 			gone++
@@ -214,11 +226,11 @@ func (b *bucketDealer) deal() {
 		if l.parts == nil {
 			l.parts = b.divide(rank)
 		}
-		for _, part := range l.parts {
+		for _, part := range slices.Backward(l.parts) { // A successor begins with the first.
 			if !l.lacking.Meets(plan.RangesOf(part.Buckets)) || b.isUnderWay(part) && b.now-part.since < 2*b.patience()<<len(part.tried) {
 				continue
 			}
-			if w := b.heirOf(part); w != nil {
+			if w := b.heirOf(part, most); w != nil {
 				part.tried, part.since, part.held = append(part.tried, w.rank), b.now, true
 				w.buckets, w.stale = append(w.buckets, part), true
 			}

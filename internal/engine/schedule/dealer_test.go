@@ -356,15 +356,20 @@ func TestOnlyARunOfDeathsEndsAPassThatNoBucketHasTaken(t *testing.T) {
 		deaths  int
 		gap     time.Duration
 		stalled int
+		takes   time.Duration
 		ends    bool
-	}{"a run": {4, 2 * time.Second, 0, true}, "a few": {3, 3 * time.Second, 0, false}, "at once": {6, tick, 0, false}, "in vain": {6, 2 * time.Second, patientStalls, false}} {
+	}{
+		"a run": {4, 2 * time.Second, 0, time.Hour, true}, "a few": {3, 3 * time.Second, 0, time.Hour, false}, "at once": {6, tick, 0, time.Hour, false},
+		"in vain":                         {6, 2 * time.Second, patientStalls, time.Hour, false},
+		"with lives as long as the round": {23, 2 * time.Second, 0, 12 * time.Second, false}, "after four such lives": {24, 2 * time.Second, 0, 12 * time.Second, true},
+	} {
 		w := evenWorld(t, true)
 		w.plan()
 		w.p.Stalled = c.stalled
-		d, present, lasting := NewDealer(w.p, Terms{}), slices.Repeat([]Presence{{Worker: 1}}, w.ranks), time.Duration(0)
+		d, present, lasting := NewDealer(w.p, Terms{Takes: c.takes}), slices.Repeat([]Presence{{Worker: 1}}, w.ranks), time.Duration(0)
 		d.Deal(0, present)
 		for death := range c.deaths {
-			present[death].Worker++
+			present[death%w.ranks].Worker++
 			if o := d.Deal(time.Duration(1+death)*c.gap, present)[0]; o.Stop {
 				lasting = o.Lasting
 			}

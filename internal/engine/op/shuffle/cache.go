@@ -19,7 +19,9 @@ type Cache struct {
 	size int64
 	// rereading and cutting have a token for each goroutine that does that, since each needs buffers.
 	rereading, cutting chan struct{}
-	running            sync.WaitGroup // the round's readers
+	// saving and loading have one for each morsel that is being saved, and for each section that is being loaded.
+	saving, loading chan struct{}
+	running         sync.WaitGroup // the round's readers
 
 	// mu guards the rest, and all morsels, pieces and readers.
 	mu         sync.Mutex
@@ -40,7 +42,10 @@ func NewCache(memory int64) *Cache {
 	// A sixth of that part is left for the replies that the worker fetches, and some more for a second reader's codecs, which do not shrink with it.
 	const codecs = 16 * mib
 	size := max(memory/4-codecs, plan.Divisible(memory)/8)
-	return &Cache{size: size, rereading: make(chan struct{}, readers), cutting: make(chan struct{}, readers), morsels: map[morselName]*made{}}
+	return &Cache{
+		size: size, morsels: map[morselName]*made{},
+		rereading: make(chan struct{}, readers), cutting: make(chan struct{}, readers), saving: make(chan struct{}, 1), loading: make(chan struct{}, mostLoading),
+	}
 }
 
 // A signal wakes all goroutines that wait for it. It is guarded by the cache's mutex.

@@ -3,6 +3,7 @@ package shuffle
 import (
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -137,17 +138,47 @@ func (f *Filling) makersOf(maker, n int) (_ place.Servers, bucket int) {
 	return place.Servers{Buckets: ranks * place.Cut, Ranks: ranks, Away: f.Away}, maker*place.Cut + 7*n%place.Cut
 }
 
+// tries returns the ways to get the page that q then names. The first maker is asked once more at the end, since it may have declined.
+func (g *fetch) tries(q *request) iter.Seq[ask.Try[page]] {
+	makers, morsel := g.makersOf(int(q.Maker), int(q.N))
+	first := makers.Owner(morsel)
+	from := func(rank int, isFirst bool) ask.Try[page] {
+		return ask.Try[page]{Rank: rank, Do: func(ctx context.Context) (page, error) {
+			q := *q
+			if q.Insists, q.MayLoad = !isFirst, false; !isFirst {
+				g.remade.Store([2]uint16{q.Maker, q.N}, true)
+				if p, ok, err := g.restoredPage(ctx, q); ok || err != nil {
+					return p, err
+				}
+			}
+			q.MayLoad = rank != g.asker.Rank() && g.loadsItself(q)
+			p, err := g.call(ctx, rank, q)
+			if q.MayLoad = false; err == nil && p.State == isSaved {
+				var ok bool
+				if p, ok, err = g.restoredPage(ctx, q); !ok && err == nil {
+					p, err = g.call(ctx, rank, q)
+				}
+			}
+			if err == nil && p.State == declined {
+				err = ask.ErrDeclined
+			}
+			return p, err
+		}}
+	}
+	return func(yield func(ask.Try[page]) bool) {
+		for rank := range makers.Of(morsel) {
+			if !yield(from(rank, rank == first)) {
+				return
+			}
+		}
+		yield(from(first, false))
+	}
+}
+
 // morsel fetches one from a request on, page by page.
 func (g *fetch) morsel(ctx context.Context, q request, asking *ask.Request, tiers []tier) error {
-	makers, morsel := g.makersOf(int(q.Maker), int(q.N))
-	name, first := [2]uint16{q.Maker, q.N}, makers.Owner(morsel)
-	_, asking.Copied = g.remade.Load(name)
-	tries := ask.Each(makers.Of(morsel), func(ctx context.Context, rank int) (page, error) {
-		if rank != first {
-			g.remade.Store(name, true)
-		}
-		return g.call(ctx, rank, q)
-	})
+	_, asking.Copied = g.remade.Load([2]uint16{q.Maker, q.N})
+	tries := g.tries(&q)
 	// A request for a large piece may wait for a reader that is queued behind another, whose own asker waits for the memory. If they
 	// took turns, each page would cost longestStall. So one that has stalled takes all of it, and keeps it for the rest of its morsel.
 	extra, stalled := int64(0), false

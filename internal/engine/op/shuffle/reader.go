@@ -5,7 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"lockstep/internal/data/rare"
 	"lockstep/internal/engine/ask"
@@ -16,7 +19,15 @@ import (
 type source struct {
 	Morsel
 	*made
-	begun bool // by a reader, in this round
+	maker, n int
+	begun    bool // by a reader, in this round
+
+	// saveEnded is closed once it has been saved, or will not be. It is nil unless it is begun, and the fill has a Shelf.
+	saveEnded chan struct{}
+	isSaved   bool
+
+	shelved   atomic.Pointer[shelved]
+	restoring singleflight.Group // by partition
 }
 
 // source returns the nth morsel of a first maker.
@@ -26,7 +37,7 @@ func (f *Filling) source(maker, n int) (*source, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &source{Morsel: m, made: f.cache.morsel(morselName{f.ID, m.Span, m.Stay}, f.Set.Partitions)}, nil
+		return &source{Morsel: m, maker: maker, n: n, made: f.cache.morsel(morselName{f.ID, m.Span, m.Stay}, f.Set.Partitions)}, nil
 	}))
 	return once.(func() (*source, error))()
 }
@@ -108,6 +119,10 @@ func (f *Filling) startReader(unasked bool, sources ...*source) *reader {
 		awaited = allBuckets
 	}
 	for _, s := range sources {
+		if !s.begun && f.Shelf != nil {
+			s.saveEnded = make(chan struct{})
+			f.cache.running.Go(func() { f.save(s) })
+		}
 		morsels, s.begun = append(morsels, s.Morsel), true
 		r.turns = append(r.turns, &turn{s, make([]int, f.Set.Partitions), slices.Repeat([]mask{awaited}, f.Set.Partitions)})
 	}

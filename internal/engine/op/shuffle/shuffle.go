@@ -10,7 +10,7 @@
 //	reader.go   when a maker reads, and whom it waits for when it is out of room
 //	serve.go    a request for a page of pieces, and its reply
 //	fetch.go    all pages from all makers
-//	store.go    the same pieces in one all-to-all, for an exchange through the store
+//	saved.go    the same pieces in the store, while workers keep dying
 package shuffle
 
 import (
@@ -51,6 +51,10 @@ type Fill struct {
 	// Unasked says that this rank makes its own morsels for all buckets, before they are asked for.
 	// Otherwise it reads one only when it lacks a piece that somebody wants.
 	Unasked bool
+	// Successor, if not nil, reports whether the rank has lost a worker in this round, and so what that had made.
+	Successor func() bool
+	// Shelf is nil if morsels are never saved.
+	Shelf Shelf
 	// Progress, if not nil, is told of the rows that it reads unasked.
 	Progress func(rows int64)
 }

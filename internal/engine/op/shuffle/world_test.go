@@ -37,6 +37,7 @@ type world struct {
 	ranks      []*rank
 	opened     atomic.Int64 // morsels
 	reread     atomic.Int64 // rows
+	shelves    *shelves     // or nil
 }
 
 type rank struct {
@@ -51,6 +52,7 @@ type rank struct {
 	// latency is the most that a message to or from it takes, and pieceTime what it needs for a piece that it has fetched.
 	latency, pieceTime time.Duration
 	busy               time.Duration // before it fetches
+	successor          bool
 	mostUsed           int64
 	calls, replied     atomic.Int64
 }
@@ -196,7 +198,11 @@ func (w *world) begin() {
 		if r.diedAt.Load() == nil {
 			r.ctx, r.end = context.WithTimeout(w.Context(), 10*time.Minute)
 			r.asker = ask.New(r)
-			r.filling = New(r.ctx, r.asker, r.cache).Add(w.Fill)
+			fill := w.Fill
+			if fill.Successor, fill.Unasked = func() bool { return r.successor }, w.Unasked && !r.successor; w.shelves != nil {
+				fill.Shelf = shelf{w.shelves, r}
+			}
+			r.filling = New(r.ctx, r.asker, r.cache).Add(fill)
 		}
 	}
 }

@@ -1,0 +1,59 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/skew"
+)
+
+// This file is what a round does about workers that keep dying. See journal/steady-deaths.md.
+
+// MostSections bounds the morsels of a round's fills times their partitions, if they are to be saved. Each pair takes up to two
+// requests, and a store allows about a third as many a second.
+const MostSections = 1 << 14
+
+// reviewLosses has the fills saved once many workers have been lost, if any buckets may yet have to be fetched from the makers.
+func (b *bucketDealer) reviewLosses() {
+	const oneIn = 8
+	if b.savesFills || b.sections() > MostSections {
+		return
+	}
+	lost := b.lost
+	for _, w := range b.workers {
+		if w.Missing && w.id != 0 {
+			lost++
+		}
+	}
+	if lost >= max(len(b.workers)/oneIn, hastyLosses) && slices.ContainsFunc(b.lots, func(l *lot) bool { return l.needsMakers }) {
+		b.savesFills = true
+		b.tellAll()
+	}
+}
+
+func (b *bucketDealer) sections() (n int) {
+	for _, w := range b.progress.Planned.Work {
+		for i := 0; w.Action == plan.Filling && i < len(w.Makers); i++ {
+			n += w.Makers[i].Len() * len(b.workers)
+		}
+	}
+	return n
+}
+
+// noteLoss gives the round up if half of the workers have been lost, one after another, before any bucket has taken its new pass.
+// Each loss slows the others down, so such a round might never end. A smaller one can.
+//
+// If its fills are saved it keeps what it has gained, and a smaller one would have to gain that again. It then goes on for mostLives, unless those are far too short.
+func (b *bucketDealer) noteLoss() {
+	const leastLosses, atOnce, mostLives = 4, 4 * time.Second, 4
+	b.lostAt = min(b.lostAt, b.now)
+	passes, ranks := &b.progress.Planned.Passes, len(b.workers)
+	isNew := len(passes[skew.Build].Morsels)+len(passes[skew.Probe].Morsels) > 0 && b.done == 0 && !b.anyLoaded && b.rows.counted == 0
+	if !isNew || b.lost < max(ranks/2, leastLosses) || b.now-b.lostAt <= atOnce || b.isPatient() || b.stops {
+		return
+	}
+	if lasting := b.now * time.Duration(ranks) / time.Duration(b.lost); !b.savesFills || b.lost >= mostLives*ranks || lasting < b.Takes/2 {
+		b.lasting = lasting
+	}
+}

@@ -1,0 +1,69 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockstep/internal/engine/plan"
+)
+
+// sealAll has a rank's worker seal all of the round's work for some of its buckets.
+func sealAll(t *testing.T, d *Dealer, rank int, worker uint64, buckets plan.Ranges, where []byte) {
+	t.Helper()
+	for at, w := range d.progress.Planned.Work {
+		if w.Action != plan.Scanning {
+			seal := plan.Seal{Work: at, Share: rank, Units: buckets, Done: plan.Done{Where: where}}
+			if err := d.Sealed(d.now, Seal{seal, rank, worker}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestFillsAreSavedOnlyAfterManyLossesAndWhileTheyAreNeeded(t *testing.T) {
+	for name, c := range map[string]struct {
+		ranks, losses   int
+		shuffle, isSafe bool
+		saves           bool
+	}{
+		"a shuffle": {8, 2, true, false, true}, "a lookup": {8, 2, false, false, true}, "one loss": {8, 1, true, false, false},
+		"a machine": {64, 7, true, false, false}, "all buckets are saved": {8, 4, false, true, false}, "too many requests": {400, 200, true, false, false},
+	} {
+		w := evenWorld(t, c.shuffle)
+		w.ranks = c.ranks
+		w.plan()
+		d, present := NewDealer(w.p, Terms{}), slices.Repeat([]Presence{{Worker: 1}}, w.ranks)
+		d.Deal(0, present)
+		for rank := 0; c.isSafe && rank < w.ranks; rank++ {
+			sealAll(t, d, rank, 1, d.served[rank], []byte("object"))
+		}
+		for rank := range c.losses {
+			present[rank].Missing = true
+		}
+		if got := d.Deal(time.Second, present)[w.ranks-1].SaveFills; got != c.saves {
+			t.Errorf("%s: fills are to be saved: %v", name, got)
+		}
+	}
+}
+
+func TestALostWorkersBucketsAreSharedByItsSuccessorAndWhoeverIsThrough(t *testing.T) {
+	w := evenWorld(t, true)
+	w.plan()
+	d, present := NewDealer(w.p, Terms{}), slices.Repeat([]Presence{{Worker: 1}}, w.ranks)
+	d.Deal(0, present)
+	first := plan.Below(4)
+	sealAll(t, d, 0, 1, first, nil)
+	sealAll(t, d, 1, 1, d.served[1], nil)
+	if err := d.Sealed(0, Seal{plan.Seal{Says: plan.Rested}, 1, 1}); err != nil {
+		t.Fatal(err)
+	}
+	present[0].Worker++
+	orders := d.Deal(time.Second, present)
+	if !slices.Equal(orders[0].Done, first) {
+		t.Errorf("the successor is told that %v are done", orders[0].Done)
+	}
+	if deals := orders[1].Deals; len(deals) != mostDeals || int(deals[0].Buckets.To) != d.served[0][0].To {
+		t.Errorf("the one who is through is dealt %+v", deals)
+	}
+}
