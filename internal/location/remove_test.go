@@ -2,10 +2,15 @@ package location_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"lockstep/internal/joblog"
 	"lockstep/internal/location"
+	"lockstep/internal/report"
 	"lockstep/store"
 )
 
@@ -127,6 +132,28 @@ func TestASuccessThatIsStagedAgainIsFencedAgain(t *testing.T) {
 	})
 }
 
+func TestASuccessorTakesBackASuccessOverALostFileUnlessTheJobHasReported(t *testing.T) {
+	for _, hasReported := range []bool{false, true} {
+		simulate(t, modelOfS3, 0, func(w *world) {
+			first := w.finish("job", false)
+			if w.drop(joblog.ReportKey(first.job)); hasReported {
+				owner, _ := location.ReadOwner(w.Context(), w.store)
+				_ = owner.WriteReport(w.Context(), &report.Report{Status: report.Succeeded})
+			}
+			lost := w.keys("part-")[0]
+			w.drop(lost)
+			_, err := location.Continue(w.Context(), w.store, first.job)
+			if !strings.Contains(fmt.Sprint(err), lost) || w.succeeded(first) != hasReported {
+				w.violate("the successor has found %v, and left %q", err, w.keys(""))
+			}
+			w.drop(location.SuccessKey)
+			if again := w.finish("job", false); again.job != first.job {
+				w.violate("its command has not made the file again")
+			}
+		})
+	}
+}
+
 func TestABucketThatProtectsAFolderOrAKindOfFileKeepsTheEarlierOutput(t *testing.T) {
 	for _, protected := range []string{".parquet", "/part-", "day=1/", "day=2/"} {
 		t.Run(protected, func(t *testing.T) {
@@ -147,6 +174,21 @@ func TestABucketThatProtectsAFolderOrAKindOfFileKeepsTheEarlierOutput(t *testing
 			})
 		})
 	}
+}
+
+func TestABucketThatProtectsASingleFileKeepsTheEarlierOutput(t *testing.T) {
+	simulate(t, modelOfS3, 0, func(w *world) {
+		earlier := w.finish("earlier", false)
+		p := w.untilCommit("job", true)
+		p.Store = trying{refusing(w.store, "remove", w.keys("part-")[1]).(meddling)}
+		w.wakeAll()
+		if w.run(); !errors.Is(p.err, errExpired) || !w.succeeded(earlier) {
+			w.violate("it ends with %v, and leaves %q", p.err, w.keys(""))
+		}
+		if again := w.finish("job", true); again.job != p.job || w.commits != 2 {
+			w.violate("its command has not finished it")
+		}
+	})
 }
 
 func TestABucketThatLetsOnlyAJobsOwnKeysBeDeletedAllowsAnOverwrite(t *testing.T) {

@@ -5,7 +5,8 @@
 // checked for its job, round and incarnation like any other.
 //
 // The route promises what a link does: frames between two ranks keep their order while the workers on their way
-// stay the same, and if any may have been lost, both ends are told. journal/the-store-as-a-route.md has the alternatives.
+// stay the same, and if any may have been lost, both ends are told. Requests and replies may then also come twice.
+// journal/the-store-as-a-route.md has the alternatives.
 package storeroute
 
 import (
@@ -55,6 +56,9 @@ type Route struct {
 	turns   []*lane // that have frames, in the order of their turns
 	waiting int64   // bytes in all lanes
 	used    bool    // it has sent or heard anything
+	// orphans are deposits whose readers have failed. orphaned says that there may be some.
+	orphans  []deposit
+	orphaned chan struct{}
 	// lost has the ranks for Config.Lost, and left the functions of frames that have left. They are called without the lock.
 	lost []wire.Rank
 	left []func()
@@ -64,8 +68,10 @@ type Route struct {
 type lane struct {
 	to       wire.Peer
 	queue    []queued
-	pointers uint64            // how many have been made
-	carried  map[flow]struct{} // all that has ever left on it
+	pointers uint64 // how many have been made
+	// carried has all flows that have ever left on it, and whether any of their frames were of a stream.
+	carried  map[flow]bool
+	deposits []deposit
 }
 
 // flow is the sender and the receiver of a frame.
@@ -80,7 +86,7 @@ func (q *queued) size() int64 { return int64(wire.EnvelopeSize + len(q.Payload))
 
 // New returns a route that queues frames until it runs.
 func New(c Config) *Route {
-	r := &Route{config: c, graph: newGraph(c.Ranks), holders: make([]wire.Incarnation, c.Ranks), lanes: map[wire.Rank]*lane{}}
+	r := &Route{config: c, graph: newGraph(c.Ranks), holders: make([]wire.Incarnation, c.Ranks), lanes: map[wire.Rank]*lane{}, orphaned: make(chan struct{}, 1)}
 	r.holders[c.Self.Rank] = c.Self.Incarnation
 	r.out, r.in = newWriter(r), newReader(r)
 	return r
@@ -91,7 +97,16 @@ func (r *Route) Run(ctx context.Context, s store.Store) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return r.out.run(ctx, g, s) })
 	g.Go(func() error { return r.in.run(ctx, g, s) })
+	g.Go(func() error { return r.in.rescue(ctx, s) })
 	return g.Wait()
+}
+
+// wake tells a goroutine that there is work, unless it has yet to hear that.
+func wake(woken chan<- struct{}) {
+	select {
+	case woken <- struct{}{}:
+	default:
+	}
 }
 
 // do runs f under the lock, and then makes the calls that f has asked for.
@@ -129,14 +144,14 @@ func (r *Route) queue(q queued) {
 	next.Incarnation = r.holders[next.Rank]
 	l := r.lanes[next.Rank]
 	if l == nil {
-		l = &lane{to: next, carried: map[flow]struct{}{}}
+		l = &lane{to: next, carried: map[flow]bool{}}
 		r.lanes[next.Rank] = l
 	}
 	if len(l.queue) == 0 {
 		r.turns = append(r.turns, l)
 	}
 	l.queue, r.waiting, r.used = append(l.queue, q), r.waiting+q.size(), true
-	r.out.wake()
+	wake(r.out.woken)
 }
 
 // Meet says that p holds its rank, unless a later incarnation is known to.
@@ -169,7 +184,8 @@ func (r *Route) Avoid(ranks []wire.Rank) {
 	})
 }
 
-// divert queues a lane's frames again, and reports what it has carried as lost.
+// divert queues a lane's frames again, and reports what it has carried as lost. For calls that it has rescued,
+// that waits until they should have ended. Their ends would otherwise ask about them, and send many again.
 func (r *Route) divert(l *lane) {
 	frames := l.queue
 	l.queue = nil
@@ -177,7 +193,22 @@ func (r *Route) divert(l *lane) {
 		r.waiting -= q.size()
 		r.queue(q)
 	}
-	r.reportLosses(l)
+	r.orphan(l)
+	var later []flow
+	for f, hasStream := range l.carried {
+		if hasStream || f.to == l.to.Rank {
+			r.reportLoss(f)
+		} else {
+			later = append(later, f)
+		}
+	}
+	time.AfterFunc(2*r.graph.oneWay(1), func() {
+		r.do(func() {
+			for _, f := range later {
+				r.reportLoss(f)
+			}
+		})
+	})
 }
 
 // Reconnected says that pointers to and from the worker may have been lost with its connection to the coordinator.

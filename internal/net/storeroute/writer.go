@@ -48,6 +48,7 @@ type object struct {
 
 // part is the frames that one lane has in an object.
 type part struct {
+	lane    *lane
 	pointer route.Pointer
 	frames  []queued
 	size    int64
@@ -70,13 +71,6 @@ func stored(parts []part) (size int64) {
 func newWriter(r *Route) *writer {
 	size := cmp.Or(float64(r.config.LinkRate), unknownRate) * max(objectTime, r.graph.pause(1, 0, 0)).Seconds()
 	return &writer{Route: r, woken: make(chan struct{}, 1), objectSize: max(min(int64(size), r.config.Memory/uploads), 1)}
-}
-
-func (w *writer) wake() {
-	select {
-	case w.woken <- struct{}{}:
-	default:
-	}
 }
 
 func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) error {
@@ -141,18 +135,20 @@ func (w *writer) isFull() bool {
 func (w *writer) cut() (parts []part) {
 	attempt := w.config.Attempt()
 	w.do(func() {
-		for size := int64(0); size < w.objectSize && len(w.turns) > 0; {
+		for size, reads := int64(0), 0; size < w.objectSize && reads < w.graph.readsPerObject() && len(w.turns) > 0; {
 			l := w.turns[0]
 			w.turns = w.turns[1:]
 			if p := w.take(l, attempt); len(p.frames) > 0 {
-				parts, size = append(parts, p), size+p.size
+				if parts, size = append(parts, p), size+p.size; !p.fitsInPointer() {
+					reads++
+				}
 			}
 			if len(l.queue) > 0 {
 				w.turns = append(w.turns, l)
 			}
 		}
 		if len(w.turns) > 0 {
-			w.wake()
+			wake(w.woken)
 		}
 	})
 	return parts
@@ -166,7 +162,8 @@ func (w *writer) take(l *lane, attempt wire.Attempt) (p part) {
 		switch w.waiting -= q.size(); {
 		case q.To.Incarnation >= w.holders[q.To.Rank] && (q.Kind == wire.Loss || !q.Attempt.Before(attempt)):
 			p.frames, p.size = append(p.frames, q), p.size+q.size()
-			l.carried[flow{q.From.Rank, q.To.Rank}] = struct{}{}
+			f := flow{q.From.Rank, q.To.Rank}
+			l.carried[f] = l.carried[f] || q.Kind == wire.Offer || q.Kind == wire.Grant || q.Kind == wire.Data
 		case q.left != nil:
 			w.left = append(w.left, q.left)
 		}
@@ -174,7 +171,7 @@ func (w *writer) take(l *lane, attempt wire.Attempt) (p part) {
 	clear(l.queue[:n])
 	if l.queue = l.queue[n:]; len(p.frames) > 0 {
 		l.pointers++
-		p.pointer = route.Pointer{Peer: l.to, Number: l.pointers}
+		p.lane, p.pointer = l, route.Pointer{Peer: l.to, Number: l.pointers}
 	}
 	return p
 }
@@ -193,6 +190,7 @@ func (w *writer) pack(parts []part) *object {
 			offset := len(o.data)
 			o.data = appendFrames(o.data, p.frames)
 			p.pointer.Key, p.pointer.Offset, p.pointer.Size, p.pointer.Sum = key, int64(offset), p.size, xxh3.Hash(o.data[offset:])
+			w.noteDeposit(&p, o.written)
 		}
 		o.pointers = append(o.pointers, p.pointer)
 	}
