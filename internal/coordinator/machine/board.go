@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"slices"
 
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -16,7 +17,10 @@ func (m *Machine) onPost(r wire.Rank, post *control.Post) {
 	if post == nil || s.post != nil && bytes.Equal(s.post.Note, post.Note) {
 		return
 	}
-	s.post = post
+	namesMore := len(post.Objects) > 0 && (s.post == nil || !slices.Equal(s.post.Objects, post.Objects))
+	if s.post = post; !namesMore {
+		return
+	}
 	e := event.Event{Kind: event.Passed, Rank: r, Incarnation: s.incarnation}
 	for _, o := range post.Objects {
 		e.Checkpoint = append(e.Checkpoint, event.Object(o))

@@ -72,7 +72,9 @@ func (p *step) watchLoading(results []plan.Result) {
 		seconds[rank] = r.Loading.Seconds()
 	}
 	if slices.Sort(seconds); p.Phase == probing && !p.finished() && p.GivesUp == nil && !p.saved.Disturbed {
-		p.GivesUp = p.tooSlowToLoad(seconds[len(seconds)/2])
+		if p.GivesUp = p.tooSlowToLoad(seconds[len(seconds)/2]); p.GivesUp == nil && p.Pace.isHopeless(p.rounds(p.rest(probing))) {
+			p.giveUpLoading() // The next round would fail the job.
+		}
 	}
 }
 

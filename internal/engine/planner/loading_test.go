@@ -53,6 +53,16 @@ func TestAJoinIsDividedOnceMostRanksProveSlowToLoad(t *testing.T) {
 	}
 }
 
+func TestAJoinIsDividedBeforeItFailsForItsWorkersLives(t *testing.T) {
+	for halvings, divides := range map[float64]bool{0: false, mostHalvings: true} {
+		p := onSlowLinks(t, 5*time.Minute, 20).Step
+		p.Phase, p.Pace.Slowdown, p.Pace.Halvings = probing, 100, halvings
+		if p.watchLoading(make([]plan.Result, 4)); (p.nextPhase() == undoing) != divides {
+			t.Errorf("after %v halvings the next round is to %v", halvings, p.nextPhase())
+		}
+	}
+}
+
 func TestAJoinIsDividedIfNoRoundFitsALifeAndLoadingIsLong(t *testing.T) {
 	for life, divides := range map[time.Duration]bool{5 * time.Minute: true, 15 * time.Minute: false} {
 		p := onSlowLinks(t, life, 20).Step

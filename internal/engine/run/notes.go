@@ -42,6 +42,8 @@ type notes struct {
 	mu sync.Mutex
 	// own is nil until it is known what earlier workers of the rank have posted.
 	own *note
+	// named has the object of the buckets that this worker has saved. Only that is for the job's events.
+	named []lockstep.Object
 }
 
 // of returns a rank's share as it is encoded, and its note.
@@ -61,8 +63,8 @@ func (n *notes) of(ctx context.Context, rank int) (share []byte, posted note, er
 	return share, posted, nil
 }
 
-// add changes the rank's note, which then names some more objects.
-func (n *notes) add(ctx context.Context, change func(*note), objects ...lockstep.Object) error {
+// add changes the rank's note.
+func (n *notes) add(ctx context.Context, change func(*note)) error {
 	n.mu.Lock()
 	known := n.own != nil
 	n.mu.Unlock()
@@ -74,12 +76,12 @@ func (n *notes) add(ctx context.Context, change func(*note), objects ...lockstep
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	change(n.own)
-	n.round.Post(lockstep.Encode(n.own), objects...)
+	n.round.Post(lockstep.Encode(n.own), n.named...)
 	return nil
 }
 
 func (n *notes) postBuckets(ctx context.Context, done []byte, object lockstep.Object) error {
-	return n.add(ctx, func(own *note) { own.Buckets = done }, object)
+	return n.add(ctx, func(own *note) { own.Buckets, n.named = done, []lockstep.Object{object} })
 }
 
 // A shelf is the shuffle.Shelf of the Filling at some place.
@@ -97,7 +99,7 @@ func (s shelf) Put(ctx context.Context, maker, n int, head []byte, rest [][]byte
 		return err
 	}
 	saved := savedMorsel{morselName{s.at, maker, n}, object, int64(len(head)), store.Hash(head)}
-	return s.add(ctx, func(own *note) { own.Morsels = append(own.Morsels, saved) }, object)
+	return s.add(ctx, func(own *note) { own.Morsels = append(own.Morsels, saved) })
 }
 
 func (s shelf) Find(ctx context.Context, maker, n int, ranks []int) ([]byte, func(offset, size int64, hash string) ([]byte, error)) {
