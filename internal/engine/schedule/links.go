@@ -18,6 +18,8 @@ const (
 	slowRate = 0.25
 	// Askers pass over up to one owner in passedOver. If more than one in fewOneIn are slow, a round then takes passingOver times as long.
 	passedOver, fewOneIn, passingOver = 5, 64, 1.3
+	// A round under shortRound loses no more by that than by beginning again.
+	shortRound = 20 * time.Second
 	// The links are calm unless more than one in noisyOneIn usually have noisy times their lowest reading.
 	noisyOneIn, noisy = 8, 1.3
 	// Where they are not, and among few, a link must be doubtful times too slow.
@@ -66,7 +68,7 @@ type speed struct {
 	low, usual, high float64
 }
 
-func (s speed) isNoisy() bool { return s.usual > noisy*s.low }
+func (s speed) isNoisy() bool { return s.usual > noisy*s.low || s.low == 0 }
 
 func (d *Dealer) speedOf(w *worker) speed {
 	if len(w.readings) == 0 {
@@ -147,8 +149,13 @@ func (d *Dealer) reviewLinks() {
 		l.before = max(d.now-l.slowFor-pacer.gaugedAt, 0)
 		l.lost = d.now - pacer.came - l.before
 		l.waits = mostWait(speeds, next) || isCalm && d.progress.Planned.find(plan.Filling) >= 0 && d.buckets.done == 0
-	} else if slices.ContainsFunc(speeds, func(s speed) bool { return d.Slow.Has(s.rank) && portions[s.rank] == fullPortion }) {
-		l.spared, l.portions = spared, portions // They have recovered.
+	} else { // Those whose links have recovered come back.
+		l.spared = nil
+		for rank := range d.Slow.All {
+			if rank < len(portions) && portions[rank] < fullPortion {
+				l.spared.Add(rank)
+			}
+		}
 	}
 }
 
@@ -173,7 +180,7 @@ func (d *Dealer) takesAsItIs(speeds []speed, best float64, isCalm bool) (float64
 		}
 	}
 	slow = slices.DeleteFunc(slow, speed.isNoisy)
-	if few := present / fewOneIn; isCalm && few < len(slow) && takes(slow[few]) > doubtful*best && with < passingOver*best {
+	if few := present / fewOneIn; isCalm && best > shortRound.Seconds() && few < len(slow) && takes(slow[few]) > doubtful*best && with < passingOver*best {
 		return passingOver * best, slow[few].worker
 	}
 	return with, pacer
