@@ -12,6 +12,7 @@
 //	makers.go   who makes a morsel if its first maker is late
 //	fetch.go    all pages from all makers
 //	offer.go    first pages that come unasked, where a trip takes long
+//	saved.go    the same pieces in the store, while workers keep dying
 package shuffle
 
 import (
@@ -56,6 +57,10 @@ type Fill struct {
 	// Unasked says that this rank makes its own morsels for all buckets, before they are asked for.
 	// Otherwise it reads one only when it lacks a piece that somebody wants.
 	Unasked bool
+	// Successor, if not nil, reports whether the rank has lost a worker in this round, and so what that had made.
+	Successor func() bool
+	// Shelf is nil if morsels are never saved.
+	Shelf Shelf
 	// Progress, if not nil, is told of the rows that it reads unasked.
 	Progress func(rows int64)
 }
