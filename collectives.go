@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockstep/internal/exchange"
+	"lockstep/internal/leftover"
 	"lockstep/internal/net/route"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
@@ -236,6 +237,7 @@ func (r *Round) ServeConfined(h func(ctx context.Context, from Rank, request []b
 
 func handlerOf(h func(context.Context, Rank, []byte) ([]byte, error)) exchange.Handler {
 	return func(ctx context.Context, from wire.Rank, request []byte) ([]byte, error) {
+		leftover.Disown()
 		return h(ctx, Rank(from), request)
 	}
 }

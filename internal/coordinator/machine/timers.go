@@ -105,6 +105,7 @@ func (m *Machine) Tick() {
 	m.replaceFailed()
 	m.replaceSlow(m.now - m.tickedAt)
 	m.tickedAt = m.now
+	m.reviewGateways()
 	m.callRoll()
 	m.goOnWithoutAbsent()
 	m.closeAbsent()
@@ -215,7 +216,7 @@ func (m *Machine) launchDue(r wire.Rank) bool {
 // replaceFailed acts on the failure detector's verdict.
 func (m *Machine) replaceFailed() {
 	m.detector.Connected = len(m.conns) > 0
-	verdict := m.detector.Judge(m.holdsUpAlone()...)
+	verdict := m.detector.Judge(m.urgent()...)
 	m.probing = m.detector.WantsProbes()
 	if verdict.Isolated {
 		m.Resign()

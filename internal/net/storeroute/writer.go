@@ -36,6 +36,8 @@ type writer struct {
 	woken      chan struct{}
 	objectSize int64
 	made       int64
+	// unserved counts the lanes that still wait for their turn in this sweep over all of them, which may take several objects.
+	unserved int
 }
 
 // object is some lanes' frames. If they all travel in their pointers, it has no data.
@@ -48,6 +50,7 @@ type object struct {
 
 // part is the frames that one lane has in an object.
 type part struct {
+	lane    *lane
 	pointer route.Pointer
 	frames  []queued
 	size    int64
@@ -70,13 +73,6 @@ func stored(parts []part) (size int64) {
 func newWriter(r *Route) *writer {
 	size := cmp.Or(float64(r.config.LinkRate), unknownRate) * max(objectTime, r.graph.pause(1, 0, 0)).Seconds()
 	return &writer{Route: r, woken: make(chan struct{}, 1), objectSize: max(min(int64(size), r.config.Memory/uploads), 1)}
-}
-
-func (w *writer) wake() {
-	select {
-	case w.woken <- struct{}{}:
-	default:
-	}
 }
 
 func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) error {
@@ -117,9 +113,9 @@ func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) erro
 	}
 }
 
-// awaitFullOrIdle is Nagle's rule: an object that would not be full waits until the last has been written. So a slow store gets fewer requests.
+// awaitFullOrIdle is Nagle's rule: a sweep that would not fill an object waits until the last has been written. So a slow store gets fewer requests.
 func (w *writer) awaitFullOrIdle(ctx context.Context, last *object) bool {
-	for last != nil && !w.isFull() {
+	for last != nil && w.unserved == 0 && !w.isFull() {
 		select {
 		case <-ctx.Done():
 			return false
@@ -141,18 +137,21 @@ func (w *writer) isFull() bool {
 func (w *writer) cut() (parts []part) {
 	attempt := w.config.Attempt()
 	w.do(func() {
-		for size := int64(0); size < w.objectSize && len(w.turns) > 0; {
+		w.unserved = cmp.Or(w.unserved, len(w.turns))
+		for size, reads := int64(0), 0; size < w.objectSize && reads < w.graph.readsPerObject() && len(w.turns) > 0; {
 			l := w.turns[0]
-			w.turns = w.turns[1:]
+			w.turns, w.unserved = w.turns[1:], max(w.unserved-1, 0)
 			if p := w.take(l, attempt); len(p.frames) > 0 {
-				parts, size = append(parts, p), size+p.size
+				if parts, size = append(parts, p), size+p.size; !p.fitsInPointer() {
+					reads++
+				}
 			}
 			if len(l.queue) > 0 {
 				w.turns = append(w.turns, l)
 			}
 		}
 		if len(w.turns) > 0 {
-			w.wake()
+			wake(w.woken)
 		}
 	})
 	return parts
@@ -166,7 +165,8 @@ func (w *writer) take(l *lane, attempt wire.Attempt) (p part) {
 		switch w.waiting -= q.size(); {
 		case q.To.Incarnation >= w.holders[q.To.Rank] && (q.Kind == wire.Loss || !q.Attempt.Before(attempt)):
 			p.frames, p.size = append(p.frames, q), p.size+q.size()
-			l.carried[flow{q.From.Rank, q.To.Rank}] = struct{}{}
+			f := flow{q.From.Rank, q.To.Rank}
+			l.carried[f] = l.carried[f] || q.Kind == wire.Offer || q.Kind == wire.Grant || q.Kind == wire.Data
 		case q.left != nil:
 			w.left = append(w.left, q.left)
 		}
@@ -174,7 +174,7 @@ func (w *writer) take(l *lane, attempt wire.Attempt) (p part) {
 	clear(l.queue[:n])
 	if l.queue = l.queue[n:]; len(p.frames) > 0 {
 		l.pointers++
-		p.pointer = route.Pointer{Peer: l.to, Number: l.pointers}
+		p.lane, p.pointer = l, route.Pointer{Peer: l.to, Number: l.pointers}
 	}
 	return p
 }
@@ -193,6 +193,7 @@ func (w *writer) pack(parts []part) *object {
 			offset := len(o.data)
 			o.data = appendFrames(o.data, p.frames)
 			p.pointer.Key, p.pointer.Offset, p.pointer.Size, p.pointer.Sum = key, int64(offset), p.size, xxh3.Hash(o.data[offset:])
+			w.noteDeposit(&p, o.written)
 		}
 		o.pointers = append(o.pointers, p.pointer)
 	}

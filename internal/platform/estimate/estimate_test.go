@@ -89,8 +89,25 @@ func TestTheBurstIsSpentOnceAndRefillsWhileTheLinkIsIdle(t *testing.T) {
 func TestAnExchangeThroughTheStoreWaitsAndPaysForItsRequests(t *testing.T) {
 	work := Work{Rounds: 1, Phases: []Phase{{AllToAlls: 7, Exchanged: 1}}}
 	direct, stored := Model{Limits: lambda, Ranks: 1000, Grid: true}.Job(work), Model{Limits: lambda, Ranks: 1000, Grid: true, ViaStore: true}.Job(work)
-	// Each all-to-all takes 20,000 reads, of which S3 answers 5,500 a second, and 5,000 writes.
-	if dollars := stored.S3 - direct.S3; stored.WorkSeconds < 25 || stored.WorkSeconds > 45 || direct.WorkSeconds > 1 || dollars < 0.23 || dollars > 0.24 {
+	// Each all-to-all takes 30,000 reads, of which S3 answers 5,500 a second, and 10,000 writes.
+	if dollars := stored.S3 - direct.S3; stored.WorkSeconds < 38 || stored.WorkSeconds > 58 || direct.WorkSeconds > 1 || dollars < 0.43 || dollars > 0.44 {
 		t.Errorf("it takes %.0f s, against %.0f, and $%.2f more", stored.WorkSeconds, direct.WorkSeconds, dollars)
+	}
+}
+
+func TestAnExchangeThroughAQuickStoreStillKeepsTheRoutesPace(t *testing.T) {
+	work := Work{Rounds: 1, Phases: []Phase{{AllToAlls: 7, Exchanged: 1}}}
+	if seconds := (Model{Ranks: 1000, Grid: true, ViaStore: true}).Job(work).WorkSeconds; seconds < 38 {
+		t.Errorf("it takes %.0f s", seconds)
+	}
+}
+
+// A planner takes the difference for the time that a smaller round would save.
+func TestWorkAddsToTheTimeOfAnExchangeThroughTheStoreHoweverLittleItIs(t *testing.T) {
+	for _, on := range []limits.Limits{{}, lambda} {
+		m := Model{Limits: on, Ranks: 1000, ViaStore: true}
+		if m.Round([]Phase{{AllToAlls: 1, CPU: time.Second}}) <= m.Round([]Phase{{AllToAlls: 1}}) {
+			t.Errorf("it does not with %+v", on)
+		}
 	}
 }

@@ -9,13 +9,17 @@
 //	cache.go    the pieces that a worker keeps
 //	reader.go   when a maker reads, and whom it waits for when it is out of room
 //	serve.go    a request for a page of pieces, and its reply
+//	makers.go   who makes a morsel if its first maker is late
 //	fetch.go    all pages from all makers
-//	store.go    the same pieces in one all-to-all, for an exchange through the store
+//	offer.go    first pages that come unasked, where a trip takes long
+//	saved.go    the same pieces in the store, while workers keep dying
 package shuffle
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +47,8 @@ type Fill struct {
 	Tags uint64
 	// Morsel returns the nth of a first maker, who may be another rank. It is called once for each, by several goroutines.
 	Morsel func(ctx context.Context, maker, n int) (Morsel, error)
+	// Owners yields the ranges of buckets that are sure to be fetched, and by whom. Each is within one partition.
+	Owners iter.Seq2[split.BucketSpan, int]
 	// Away has, in order, the ranks that are asked for a morsel only after all others.
 	Away []int
 	// Remaking is how long the plan expects a morsel to take to make again.
@@ -51,6 +57,10 @@ type Fill struct {
 	// Unasked says that this rank makes its own morsels for all buckets, before they are asked for.
 	// Otherwise it reads one only when it lacks a piece that somebody wants.
 	Unasked bool
+	// Successor, if not nil, reports whether the rank has lost a worker in this round, and so what that had made.
+	Successor func() bool
+	// Shelf is nil if morsels are never saved.
+	Shelf Shelf
 	// Progress, if not nil, is told of the rows that it reads unasked.
 	Progress func(rows int64)
 }
@@ -105,7 +115,9 @@ type Exchange struct {
 	asker    *ask.Asker
 	cache    *Cache
 	fillings map[uint64]*Filling
-	last     *Filling // to be added
+	// first and last are as they were added.
+	first, last *Filling
+	offers      offers
 }
 
 // New returns a round's Exchange, which serves a's requests of kind ask.Fill. It works until ctx ends, which that of the cache's last one must have.
@@ -113,6 +125,7 @@ func New(ctx context.Context, a *ask.Asker, cache *Cache) *Exchange {
 	cache.beginRound()
 	x := &Exchange{ctx: ctx, asker: a, cache: cache, fillings: map[uint64]*Filling{}}
 	a.Handle(ask.Fill, x.serve)
+	a.Handle(ask.Offer, x.takeOffer)
 	return x
 }
 
@@ -120,13 +133,19 @@ func New(ctx context.Context, a *ask.Asker, cache *Cache) *Exchange {
 type Filling struct {
 	Fill
 	*Exchange
+	// So many ranks are the first makers of any morsels, and none of more than mostMorsels.
+	makers, mostMorsels int
+
 	next    *Filling
+	seating *seating
 	started sync.Once
 	refused atomic.Bool
 	making  atomic.Int64 // the mean time that its own morsels have taken
 	morsels sync.Map     // of func() (*source, error), by maker and number
 	remade  sync.Map     // has those for which this rank has turned to a second maker
 	cutters op.Spares[Cutter]
+	// These happen when a Fetch has most makers' first morsels, and most makers' last.
+	flowing, nearlyIn *event
 
 	readers []*reader // guarded by the cache's mutex
 }
@@ -134,13 +153,33 @@ type Filling struct {
 // Add adds a fill. All are added before any is started, and before the round serves requests.
 // When the rank has made its own morsels of one, it starts the next.
 func (x *Exchange) Add(fill Fill) *Filling {
-	f := &Filling{Fill: fill, Exchange: x}
-	if x.last != nil {
+	f := &Filling{Fill: fill, Exchange: x, seating: newSeating(x.asker.Ranks(), fill.Away), flowing: newEvent(), nearlyIn: newEvent()}
+	for _, morsels := range f.Morsels {
+		f.makers, f.mostMorsels = f.makers+min(morsels, 1), max(f.mostMorsels, morsels)
+	}
+	if x.first = cmp.Or(x.first, f); x.last != nil {
 		x.last.next = f
 	}
 	x.fillings[fill.ID], x.last = f, f
 	x.cache.use(fill.ID)
 	return f
+}
+
+// Flowing is closed once this rank has fetched the first morsels of most makers.
+func (f *Filling) Flowing() <-chan struct{} { return f.flowing.happened }
+
+// NearlyIn is closed once it has fetched the last morsels of most makers. Its link then has room, while it waits for the others.
+func (f *Filling) NearlyIn() <-chan struct{} { return f.nearlyIn.happened }
+
+// An event may be said to happen more than once.
+type event struct {
+	happened chan struct{}
+	happen   func()
+}
+
+func newEvent() *event {
+	happened := make(chan struct{})
+	return &event{happened, sync.OnceFunc(func() { close(happened) })}
 }
 
 // ErrRefused says that a rank has given up the round.

@@ -34,9 +34,11 @@ type world struct {
 	keys       []int64 // by row. Every 13th row is rejected
 	morselRows int
 	batchTime  time.Duration
+	roundTrip  time.Duration // that the ranks are told of
 	ranks      []*rank
 	opened     atomic.Int64 // morsels
 	reread     atomic.Int64 // rows
+	shelves    *shelves     // or nil
 }
 
 type rank struct {
@@ -51,6 +53,7 @@ type rank struct {
 	// latency is the most that a message to or from it takes, and pieceTime what it needs for a piece that it has fetched.
 	latency, pieceTime time.Duration
 	busy               time.Duration // before it fetches
+	successor          bool
 	mostUsed           int64
 	calls, replied     atomic.Int64
 }
@@ -66,6 +69,11 @@ func newWorld(t *testing.T, ranks, morsels, morselRows int, room float64) *world
 		from := int64((maker*morsels + n) * morselRows)
 		span := split.Span{From: from, To: from + int64(morselRows)}
 		return Morsel{span, maker, w.kept(span), 0, func(_ context.Context, unasked bool) (op.Rows, error) { return rows{w, span, unasked}, nil }}, nil
+	}
+	w.Owners = func(yield func(split.BucketSpan, int) bool) {
+		for partition := range w.Set.Partitions {
+			(place.Servers{Buckets: w.Set.Partitions * place.Cut, Ranks: ranks, Away: w.Away}).Owners(partition)(yield)
+		}
 	}
 	for row := range ranks * morsels * morselRows {
 		w.keys = append(w.keys, int64(row))
@@ -149,6 +157,9 @@ func (r *rank) Missing(other lockstep.Rank) bool {
 
 func (r *rank) Call(ctx context.Context, to lockstep.Rank, request []byte) ([]byte, error) {
 	server := r.ranks[to]
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	defer context.AfterFunc(r.ctx, end)() // A call ends with its round.
 	travel := func() error { return sleep(ctx, (r.latency+server.latency)/2+rand.N(r.latency+server.latency)/2) }
 	if err := travel(); err != nil {
 		return nil, err
@@ -196,7 +207,12 @@ func (w *world) begin() {
 		if r.diedAt.Load() == nil {
 			r.ctx, r.end = context.WithTimeout(w.Context(), 10*time.Minute)
 			r.asker = ask.New(r)
-			r.filling = New(r.ctx, r.asker, r.cache).Add(w.Fill)
+			r.asker.Latency = func() time.Duration { return w.roundTrip }
+			fill := w.Fill
+			if fill.Successor, fill.Unasked = func() bool { return r.successor }, w.Unasked && !r.successor; w.shelves != nil {
+				fill.Shelf = shelf{w.shelves, r}
+			}
+			r.filling = New(r.ctx, r.asker, r.cache).Add(fill)
 		}
 	}
 }
