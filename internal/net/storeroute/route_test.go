@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,8 +24,7 @@ type bucket struct {
 	objects          sync.Map
 	reads, writes    atomic.Int64
 	reading, writing gauge
-	stall            atomic.Int64  // how much longer the next read takes
-	slowWrites       time.Duration // how much longer each takes
+	stall            atomic.Int64 // how much longer the next read takes
 	// spoil, if set, changes each object as it is written. Nil loses it.
 	spoil atomic.Pointer[func([]byte) []byte]
 }
@@ -50,7 +48,7 @@ func (b *bucket) Put(_ context.Context, key string, parts ...[]byte) error {
 	b.writes.Add(1)
 	b.writing.add(1)
 	defer b.writing.add(-1)
-	time.Sleep(40*time.Millisecond + b.slowWrites)
+	time.Sleep(40 * time.Millisecond)
 	data := bytes.Join(parts, nil)
 	if spoil := b.spoil.Load(); spoil != nil {
 		data = (*spoil)(data)
@@ -470,23 +468,4 @@ func TestCallsThatWereLeftForAFailedWorkerArriveWithoutBeingSentAgain(t *testing
 			}
 		})
 	}
-}
-
-func TestASlowWriteHoldsUpTheNextSweepButNotTheRestOfItsOwn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const ranks = 40
-		j := newJob(t, ranks)
-		j.slowWrites = 10 * time.Second
-		for seq := range 2 {
-			for to := range wire.Rank(ranks - 1) {
-				j.send(0, 1+to, seq, 10)
-			}
-			time.Sleep(time.Second)
-		}
-		j.locked(func() {
-			if _, _, objects := Shape(ranks); objects <= 1 || float64(j.writes.Load()) != math.Ceil(objects) {
-				t.Errorf("%d writes are under way, and a sweep takes %.1f", j.writes.Load(), objects)
-			}
-		})
-	})
 }

@@ -36,8 +36,6 @@ type writer struct {
 	woken      chan struct{}
 	objectSize int64
 	made       int64
-	// unserved counts the lanes that still wait for their turn in this sweep over all of them, which may take several objects.
-	unserved int
 }
 
 // object is some lanes' frames. If they all travel in their pointers, it has no data.
@@ -113,9 +111,9 @@ func (w *writer) run(ctx context.Context, g *errgroup.Group, s store.Store) erro
 	}
 }
 
-// awaitFullOrIdle is Nagle's rule: a sweep that would not fill an object waits until the last has been written. So a slow store gets fewer requests.
+// awaitFullOrIdle is Nagle's rule: an object that would not be full waits until the last has been written. So a slow store gets fewer requests.
 func (w *writer) awaitFullOrIdle(ctx context.Context, last *object) bool {
-	for last != nil && w.unserved == 0 && !w.isFull() {
+	for last != nil && !w.isFull() {
 		select {
 		case <-ctx.Done():
 			return false
@@ -137,10 +135,9 @@ func (w *writer) isFull() bool {
 func (w *writer) cut() (parts []part) {
 	attempt := w.config.Attempt()
 	w.do(func() {
-		w.unserved = cmp.Or(w.unserved, len(w.turns))
 		for size, reads := int64(0), 0; size < w.objectSize && reads < w.graph.readsPerObject() && len(w.turns) > 0; {
 			l := w.turns[0]
-			w.turns, w.unserved = w.turns[1:], max(w.unserved-1, 0)
+			w.turns = w.turns[1:]
 			if p := w.take(l, attempt); len(p.frames) > 0 {
 				if parts, size = append(parts, p), size+p.size; !p.fitsInPointer() {
 					reads++
