@@ -27,6 +27,7 @@ func copyFaults() map[string]scenario {
 			on("shuffled", 2, `"do": "freeze", "ranks": [1, 2, 3, 4, 6]`),
 		}},
 		"a-death-every-second":                    deathEverySecond("kill", "right"),
+		"a-death-every-second-in-a-shuffle":       deathEverySecond("kill", "full").with("--plan", "shuffle", "--rounds", "0"),
 		"a-silent-death-every-second-on-the-grid": deathEverySecond("kill-silently", "").with(grid...),
 	}
 	for name, fault := range map[string]string{"slow": `"do": "slow", "rate": "1mbit", "self": true`, "frozen": freezeSelf, "dead": vanishSelf} {
