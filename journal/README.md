@@ -245,6 +245,7 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [full-size-again](full-size-again.md): what the second version met on 64 machines, and what is left between it and a minute.
 - [full-size](full-size.md): on 64 machines packets were the cost, and a thousand ranks must not all ask the slowest.
 - [the-store-as-a-route](the-store-as-a-route.md): frames take the store when forwarders and relays are too weak, beneath the exchange and without a flag.
+- [fewer-trips-through-the-store](fewer-trips-through-the-store.md): three hops in small objects, rows that come unasked, and calls that are read back when a worker on their way fails.
 - [exchange-through-the-store](exchange-through-the-store.md): the rival, made fair, ties on 16 workers.
 - [query-against-rivals](query-against-rivals.md): the query that is timed against Spark and Daft, its size, how its answers are checked, and TPC-H on five machines.
 - [distributed-rivals](distributed-rivals.md): how Spark and Daft are tuned and timed; Daft builds on whichever table is named first.

@@ -1,5 +1,7 @@
 # The store as a route
 
+The hops and the pace have since changed: see [fewer trips](fewer-trips-through-the-store.md).
+
 ## The problem
 
 Every pair got a route, but no route knew its capacity. With all gateways symmetric, every row crossed the relays' one link. With two cones among 32 workers,
