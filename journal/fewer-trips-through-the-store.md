@@ -38,7 +38,7 @@ Three hops win only with small objects. With one for all ten readers, the reads 
 |---|---|---|
 | The request for a fill's rows | Fills are pulled | A maker offers the first page in a call of its own. The owner still asks, so an offer is only a hint |
 | Two for each further wave | In a store that is not S3, the estimate took a trip for 0.1 s, and gave the main job 3 waves among 1,000 | It knows that the route keeps its pace in any store |
-| Six, for a call that a failed worker was to pass on | The loss goes to both ends. Then come a query, its answer, the request and the reply | The rank before it reads its own ranges back, and sends them on. 30 failed workers of 1,000 were on the way of 13% of the pairs |
+| Six, for a call that a failed worker was to pass on | The loss goes to both ends. Then come a query, its answer, the request and the reply | The rank before it reads its own ranges back, and sends them on. 30 failed workers of 1,000 were on the way of a tenth of the pairs |
 | Two, for calls that were rescued | The query overtook the reply, so the call was made again | That loss is reported a round trip later, unless the pair has a stream |
 | Two, for a replacement's buckets | It declined, and was told the keys after others had answered | It answers |
 
@@ -68,11 +68,11 @@ We expected the cones' links to be the limit. It was the wait for links: each co
 | Real time, 32 workers, 92% | 1.10, 1.10 | 1.20, 0.98 |
 | Real time, 40 workers, 80%, relays with a fiftieth of their links | 2.59, 2.16 | **2.14, 2.72** |
 
-In the last row the store, which answers about 1,000 requests a second, is the limit. With the model of S3 in its place the ratio is 1.48.
+In the last row the store seems to be the limit: it had 11,500 requests, of which 1,000 were tried again. With the model of S3 in its place the ratio is 1.48.
 
 ## Removing the objects
 
-A large job leaves about 30,000. Tidying stopped after 5 s, and whatever it had not removed stayed until the same command was run again. After a success it now goes on for as long as the store answers.
+A job of 1,000 leaves about 30,000, by calculation. Tidying stopped after 5 s, and whatever it had not removed stayed until the same command was run again. After a success it now goes on for as long as the store answers.
 If S3 counts each key as a write, that makes the command end up to 10 s after `_SUCCESS`, which does not wait for it.
 
 Rejected without a try: workers that remove their own as they leave would be billed for those seconds, and a removal during the job takes the writes that the route needs.
