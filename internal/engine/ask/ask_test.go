@@ -242,6 +242,24 @@ func TestTheTimeThatAllMakersNeedDoesNotPutOffADoubt(t *testing.T) {
 	})
 }
 
+func TestTheTimeThatAllOwnersNeedToFillDoesNotPutOffADoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const filling = 10 * time.Second
+		n := &network{takes: slices.Repeat([]time.Duration{filling}, 16)}
+		n.takes[0] = never
+		a := New(n)
+		g, began := a.Group("work", len(n.takes)), time.Now()
+		g.Unready = true
+		var asking sync.WaitGroup
+		for rank := range n.takes {
+			asking.Go(func() { _, _ = First(t.Context(), g, n.from(a, rank)) })
+		}
+		if asking.Wait(); !near(time.Since(began), filling+Patience+filling) {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
 func TestWhatIsCopiedAlreadyIsNotWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{takes: []time.Duration{never, 4 * tick, tick}}

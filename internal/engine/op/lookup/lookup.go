@@ -186,16 +186,12 @@ func (w *wave) record() Wave {
 	return r
 }
 
-// The first wave comes while the last owners are still filling. Their second servers would each have to ask every
-// maker, so the more ranks there are, the longer it pays to wait. And an owner that has been
-// filling for seconds is not late for half a second more. See journal/the-tail-of-a-thousand.md.
-const gracePerRank = 2 * time.Millisecond
-
-// siblings begins a group of so many requests to the owners.
+// siblings begins a group of so many requests to the owners. The first wave comes while they are still filling,
+// and one that has been at that for seconds is not late for half a second more.
 func (l *Lookup) siblings(work string, requests int) *ask.Group {
 	g := l.Asker.Group(work, requests)
 	if g.Askers = l.askers(); l.waves == 0 && l.Buckets.Filling != nil {
-		g.Grace = max(gracePerRank*time.Duration(l.Asker.Ranks()), time.Since(l.began)/2)
+		g.Grace, g.Unready = time.Since(l.began)/2, true
 	}
 	return g
 }
