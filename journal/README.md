@@ -120,6 +120,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [match-flags](match-flags.md): an owner records which keys it has heard, and the rest are told in the next round, so a lost flag voids no file.
 - [filling-by-pull](filling-by-pull.md): rows are fetched from whoever can make them, when a request is late, and whom a maker waits for.
 - [second-copies-at-scale](second-copies-at-scale.md): on 1,000 workers needless second copies feed on themselves, so they are rationed.
+- [agreeing-who-is-slow](agreeing-who-is-slow.md): a jury of askers must find a rank late before it gets second copies, in place of waits that grew with the ranks.
+- [the-build-comes-first](the-build-comes-first.md): on a link that is slower than told, reading ahead gives way to the build.
 - [links-slower-than-told](links-slower-than-told.md): copies of late owners' buckets slowed the makers that everybody waited for, so the own fill comes first.
 - [merged-requests](merged-requests.md): corners merge small requests, and three loops in which load made more load.
 - [the-tail-of-a-thousand](the-tail-of-a-thousand.md): why the last of 1,000 ranks were late, and what small calls cost.
