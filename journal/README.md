@@ -14,6 +14,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [topology](topology.md): the full mesh where links are the limit, and the grid where cores are.
 - [one-hop](one-hop.md): shortcuts held up the grid's own links; they wait for it, give way in trouble, and are not the default.
 - [absent-corners](absent-corners.md): frames go around a corner that is absent or slow, by three hops if they must.
+- [choked-machines](choked-machines.md): workers that share a slow link are found by their address, and count as missing.
+- [columns-on-machines](columns-on-machines.md): one hop of the grid stays inside a lab host, and what the writes to peers carry.
 - [healing-links](healing-links.md): the kernel's retransmissions, not pings, tell a dead link from a slow worker.
 - [without-tcp-info](without-tcp-info.md): the socket's queues stand in for it, so the rules of healing stay the same.
 - [doctor](doctor.md): counts and measurements in place of a table, and how to time a link that has a burst.

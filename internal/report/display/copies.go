@@ -116,7 +116,7 @@ func (c Copy) Task() string {
 func (c Copy) Reason() string {
 	return cmp.Or(map[string]string{
 		"late":       "later than the others",
-		"missing":    "silent or gone",
+		"missing":    "silent, choked or gone",
 		"closed":     "had no worker",
 		"replaced":   "its worker came too late",
 		"declined":   "short of memory",

@@ -109,7 +109,7 @@ func TestThePageSaysWhatWasDoneTwiceWhyAndWhoWon(t *testing.T) {
 	page := render(t, r)
 	for _, want := range []string{
 		"7 of 8 workers", "without rank 6<td>", "9 requests also went to a second rank (2.0 kB), which won 7.",
-		"<td>2<td>rank 6<td>7 requests to look up keys<td>silent or gone<td>others won 7, among them ranks 0 to 2",
+		"<td>2<td>rank 6<td>7 requests to look up keys<td>silent, choked or gone<td>others won 7, among them ranks 0 to 2",
 		"<td>2<td>rank 6<td>1,200 rows<td>had no worker<td>given to other ranks",
 		"<td>3<td>rank 1<td>2 requests for the rows that it reads<td>later than the others<td>no second rank won",
 	} {
