@@ -19,7 +19,7 @@ We expected the corners to be the cause. Before building anything, we told the j
 | All ranks avoid the slow ones as corners, from the start | 81 |
 | **The coordinator calls them missing, from the 4th second** | 56 |
 
-So the guess was wrong: corners were a quarter of the loss. But the engine already does all that is needed for a rank that is *missing*. The mesh routes around it and waits for no link to it,
+So the guess was wrong: corners were about a quarter of the loss. (Rounds then ended after a minute, which added a second one to the slower runs.) But the engine already does all that is needed for a rank that is *missing*. The mesh routes around it and waits for no link to it,
 askers turn to second servers at once, the dealer gives its rows to others, and the next plan leaves it out. Only the verdict was lacking. The workers stay, and what they finish still counts.
 
 ## How to tell
@@ -27,7 +27,7 @@ askers turn to second servers at once, the dealer gives its rows to others, and 
 | Option | |
 |---|---|
 | Pings to corners, shared among neighbours | All queues are full, so a ping is slow everywhere. Not built |
-| Each worker's gauge, as [for many slow links](slow-links.md) | Too late and too noisy. Half of the slow workers had no rate after 8 s, one showed 424 kB/s for 18 s where it had 40, and sound ones showed as little as 42 |
+| Each worker's gauge, as [for many slow links](slow-links.md) | Too late and too noisy. Half of the slow workers had no rate after 8 s, one showed 424 kB/s for 10 s where it had 40, and sound ones showed as little as 42 |
 | **The bytes of all workers that call from one address** | A ninth of the median's from the third second. Heartbeats had the bytes already |
 
 A machine that moves little may only want little. So a heartbeat now says whether a request to the store is open, and time counts against a gateway only while half of its workers have one. At other times it can only prove better.
