@@ -42,6 +42,7 @@ The address is that of the connection to the coordinator, since a choked worker 
 | The machine turns slow after 12 s | | 53 | 4.3 s more |
 | With [columns on machines](columns-on-machines.md) | 43, 45 | 51, 53, 50 | 5.0, 5.2 |
 | Two machines fall to a fifth after 8 s | | 53 | 5.3 s more |
+| One of 6 machines with 10 workers falls to a fifth after 6 s. Before these changes it took 122 s | 39 | 45 | 4.3 s more |
 | Sound links of four times the rate, where cores are the limit | 25 | 30 | 4.7 |
 | The same with `--plan shuffle` | 19 | 28 | 4.6 |
 
