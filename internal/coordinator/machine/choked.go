@@ -27,9 +27,15 @@ const (
 	chokedOneIn = 5
 	// A choked gateway soon has no work that could show its recovery. So it is tried again in a round that opens chokedMemory after its last transfer.
 	chokedMemory = 30 * time.Second
+	// The workers of a choked gateway can take half a minute to hear that a round is over and to say that they have stopped. So they are dismissed
+	// chokedGrace after all others have finished. That takes a crowd: one or two that move little may be the only ones with work to do.
+	chokedGrace, crowd = 200 * time.Millisecond, 3
 	// ampleRate stands for a link's that is not known. Above it, the cores may set the pace.
 	ampleRate = 10e6
 )
+
+// leftBehind is why such a worker is dismissed.
+const leftBehind = "its machine or gateway is choked, and the round waits for nobody else"
 
 // gateways has what is known of each address that workers call from.
 type gateways struct {
@@ -48,6 +54,8 @@ type gateway struct {
 	// lowFor is how much longer they have waited than not while that was low, and lowAt when they last did.
 	lowFor, lowAt time.Duration
 	choked        bool
+	// crowded says that it has had a crowd of workers meanwhile.
+	crowded bool
 }
 
 func (g *gateway) isWanted() bool { return 2*g.waiting >= g.workers }
@@ -68,6 +76,7 @@ func (g *gateway) judge(usual float64, span, now time.Duration) {
 	case g.isWanted():
 		g.lowFor, g.lowAt = g.lowFor+span, now
 		g.choked = g.choked || g.lowFor >= max(chokedAfter, chokedWorkerTime/time.Duration(g.workers))
+		g.crowded = g.crowded || g.workers >= crowd
 	default: // Workers that compute for long also move little, and now and then wait.
 		g.lowFor = max(g.lowFor-span, 0)
 	}
@@ -106,6 +115,31 @@ func (m *Machine) reviewGateways() {
 			m.record(event.Event{Kind: event.Choked, Rank: r, Incarnation: s.incarnation,
 				Reason: fmt.Sprintf("the workers at %v move %.0f kB/s each, and most others at least %.0f", s.address, g.rate/1e3, usual/1e3)})
 		}
+	}
+}
+
+// dismissChoked lets the round be saved without the choked workers, if it waits for no others. As after a death, their seals count.
+func (m *Machine) dismissChoked() {
+	if m.phase != running || !m.gathered || !m.mayClose() || m.attempt.finished < m.needed() || m.attempt.loss.serving || m.config.Recovery == RedoRound {
+		return
+	}
+	var late []wire.Rank
+	for r := range wire.Rank(len(m.ranks)) {
+		switch s, c := &m.ranks[r], m.attempt.checkpoints[r]; {
+		case c != nil && !s.choked && m.now < c.At+chokedGrace:
+			return
+		case c != nil || s.absent:
+		case s.choked && m.gateways.by[s.address].crowded:
+			late = append(late, r)
+		default:
+			return
+		}
+	}
+	for _, r := range late {
+		m.vacate(r, leftBehind)
+		// A successor may come to the same machine, so it is neither waited for nor launched until the rank can have been closed.
+		s := &m.ranks[r]
+		s.absent, s.wantedAt, s.launchAt = true, m.now-successorGrace, m.now+successorGrace
 	}
 }
 

@@ -104,6 +104,55 @@ func TestAChokedGatewayWithoutWorkIsTriedAgainOnlyInALaterRound(t *testing.T) {
 	}
 }
 
+// finishAllBut finishes the ranks behind all gateways but the first few.
+func (s swarm) finishAllBut(gateways int) {
+	for r := range s.ranks {
+		if r%swarmGateways >= gateways {
+			s.finish(Conn(r + 1))
+		}
+	}
+}
+
+func TestARoundIsSavedWithoutChokedWorkersOnceAllOthersHaveFinished(t *testing.T) {
+	s := newSwarm(t, 6)
+	s.run(3*time.Second, firstAt(1, 0.1))
+	s.finishAllBut(2)
+	if s.run(5*time.Second, firstAt(1, 0.1)); s.held != len(s.ranks) {
+		t.Fatal("workers were dismissed while sound ones had yet to finish")
+	}
+	s.finishAllBut(1)
+	s.finish(1)
+	s.Actions = nil
+	s.run(chokedGrace+2*TickInterval, firstAt(1, 0.1))
+	s.expect("evicted 10, evicted 20, evicted 30, evicted 40, evicted 50, Plan")
+	if s.saving.Checkpoints[0].Closed || !s.saving.Checkpoints[10].Closed || s.setbacks.hadDeath {
+		t.Errorf("the save is %+v", s.saving)
+	}
+	s.save()
+	if s.run(successorGrace, idling); s.ranks[10].launches != 1 {
+		t.Error("a closed rank is to have no worker again")
+	}
+}
+
+func TestChokedWorkersAreWaitedFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		perGateway int
+		prepare    func(swarm)
+	}{
+		"if they are few":             {crowd - 1, func(swarm) {}},
+		"if the round needs them":     {6, func(s swarm) { s.needing(55) }},
+		"if a loss would redo it":     {6, func(s swarm) { s.config.Recovery = RedoRound }},
+		"if their calls have effects": {6, func(s swarm) { s.onServing() }},
+	} {
+		s := newSwarm(t, c.perGateway)
+		c.prepare(s)
+		s.finishAllBut(1)
+		if missing := s.run(10*time.Second, firstAt(1, 0.1)); missing == nil || s.held != len(s.ranks) {
+			t.Errorf("%s: %v are missing, and %d ranks have a worker", name, missing, s.held)
+		}
+	}
+}
+
 func TestAGatewayIsNotChoked(t *testing.T) {
 	for name, c := range map[string]struct {
 		load     load

@@ -106,6 +106,7 @@ func (m *Machine) Tick() {
 	m.replaceSlow(m.now - m.tickedAt)
 	m.tickedAt = m.now
 	m.reviewGateways()
+	m.dismissChoked()
 	m.callRoll()
 	m.goOnWithoutAbsent()
 	m.closeAbsent()
