@@ -30,6 +30,22 @@ func TestFramesGoAroundTwoAbsentCorners(t *testing.T) {
 	}
 }
 
+func TestFramesThatTookAnAvoidedCornerAreReportedLostOnceTheOtherHasARoute(t *testing.T) {
+	t.Parallel()
+	j := newJob(t, 9)
+	j.grid = true
+	j.addRendezvous(it.AnyPort)
+	from, to := j.start(0, 1), j.start(8, 1)
+	from.Avoid([]wire.Rank{2})
+	j.start(2, 1)
+	from.Send([]wire.Frame{request(from, to)})
+	it.Await(t, to.frames)
+	j.start(6, 1)
+	if lost := it.Await(t, from.lost); lost != 8 {
+		t.Fatalf("frames for rank %d were reported lost", lost)
+	}
+}
+
 func TestAFrozenCornerIsLeftAndItsFramesAreReportedLost(t *testing.T) {
 	t.Parallel()
 	j := newJob(t, 9)

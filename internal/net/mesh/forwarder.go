@@ -316,6 +316,22 @@ func (fw *forwarder) avoid() {
 	}
 }
 
+// leaveAvoided follows a change of routes. Frames go by an avoided rank while there is no other way, as when the links are
+// still being made. Once there is one, those count as lost too.
+func (fw *forwarder) leaveAvoided() {
+	for _, p := range fw.roster.corners() {
+		l := fw.routes.best(p)
+		if l == nil || !fw.routes.IsAvoided(p.Rank) || len(l.forwarding.carried) == 0 {
+			continue
+		}
+		leavesOn := func(kind wire.Kind, to wire.Rank) bool {
+			return fw.routes.best(fw.roster.peers[fw.routes.NextFor(kind, to)]) == l
+		}
+		fw.divert(l, func(f flow) bool { return !leavesOn(wire.Request, f.to) && !leavesOn(wire.Reply, f.to) })
+		fw.lossTimer.setBy(fw.now)
+	}
+}
+
 // divert reroutes the frames that wait for l's credit, and notes some of the flows that l has carried for a report of their loss.
 func (fw *forwarder) divert(l *link, lost func(flow) bool) {
 	if channels := l.forwarding.channels; channels != nil {

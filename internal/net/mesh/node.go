@@ -218,6 +218,7 @@ func (n *node) routeChanged(p *peer) {
 	} else if had {
 		n.forwarder.retry(p)
 	}
+	n.forwarder.leaveAvoided()
 	n.overflow.routeChanged()
 	n.reportTimer.setBy(n.now + reportInterval)
 }

@@ -115,6 +115,9 @@ func (t *Table) Avoid(r wire.Rank, avoided bool) (changed bool) {
 	return changed
 }
 
+// IsAvoided returns what Avoid was last told of a rank.
+func (t *Table) IsAvoided(r wire.Rank) bool { return t.entries[r].avoided }
+
 func (t *Table) isUsable(r wire.Rank) bool { return t.Has(r) && !t.entries[r].avoided }
 
 // lacksCorner reports whether two ranks are apart, and both of their corners are avoided.
