@@ -149,14 +149,19 @@ func (d *Dealer) reviewLinks() {
 		l.before = max(d.now-l.slowFor-pacer.gaugedAt, 0)
 		l.lost = d.now - pacer.came - l.before
 		l.waits = mostWait(speeds, next) || isCalm && d.progress.Planned.find(plan.Filling) >= 0 && d.buckets.done == 0
-	} else { // Those whose links have recovered come back.
-		l.spared = nil
-		for rank := range d.Slow.All {
-			if rank < len(portions) && portions[rank] < fullPortion {
-				l.spared.Add(rank)
-			}
+	} else {
+		l.spared = d.stillSlow(portions)
+	}
+}
+
+// stillSlow returns the ranks that the round does without, unless their links have recovered. One that is no longer gauged is tried again in the next step.
+func (d *Dealer) stillSlow(fitting []byte) (slow plan.Ranges) {
+	for rank := range d.Slow.Within(plan.Below(len(d.workers))).All {
+		if fitting[rank] < fullPortion && (d.workers[rank].rate > 0 || !d.progress.Planned.Final) {
+			slow.Add(rank)
 		}
 	}
+	return slow
 }
 
 func count(speeds []speed, is func(speed) bool) (n int) {
