@@ -107,12 +107,14 @@ type Order struct {
 }
 
 // dealer puts a program's Deal in the coordinator's terms.
-func (p Program) dealer() func(coordinator.Config, *joblog.Plan) machine.Dealer {
+func (p Program) dealer() func(coordinator.Config, *joblog.Plan, bool) machine.Dealer {
 	if p.Deal == nil {
 		return nil
 	}
-	return func(c coordinator.Config, plan *joblog.Plan) machine.Dealer {
-		dealer, err := p.Deal(newSaved(c, plan, nil))
+	return func(c coordinator.Config, plan *joblog.Plan, again bool) machine.Dealer {
+		saved := newSaved(c, plan, nil)
+		saved.Disturbed = again
+		dealer, err := p.Deal(saved)
 		if err == nil && dealer == nil {
 			return nil
 		}

@@ -15,8 +15,9 @@
 
 A step that goes on steadily and ends within three minutes is always ahead of that clock. One of five minutes is wound up after 100 s, and one of half an hour after about 65.
 
-Three bounds keep what a minute gave:
+Four bounds keep what a minute gave:
 
+- Only a round's first attempt runs on, under the coordinator that planned it. We had missed that, and an independent review found it: with `--recovery round` and a death every 105 s, or a command that was interrupted as often, a step of 160 s began anew for ever.
 - A round never runs on beyond a third of `--round-timeout`. Otherwise a job with a timeout of two minutes, which ran before, would fail.
 - A round that has had no seal for two seals' time, and 15 s at least, is stuck. Its links are idle anyway, so it is wound up as before.
 - Workers' lives end a round as before.

@@ -63,8 +63,8 @@ type Coordinator struct {
 	// Crash says what a lost worker did to end its own process, if anything. It is nil if workers have no processes of their own.
 	Crash func(ctx context.Context, job wire.Job, worker wire.Peer, hungUp bool) string
 	Plan  Planner
-	// Deal, if not nil, returns the dealer of an attempt with some plan, or nil.
-	Deal func(Config, *joblog.Plan) machine.Dealer
+	// Deal, if not nil, is a machine.Config's NewDealer.
+	Deal func(c Config, plan *joblog.Plan, again bool) machine.Dealer
 
 	tunnels tunnels
 }
@@ -133,7 +133,7 @@ func (c *Coordinator) run(ctx context.Context) (*report.Report, error) {
 	d := &driver{Coordinator: c, owner: found.Owner, log: log, early: early, conns: map[machine.Conn]workerConn{}, calls: make(chan func(), c.Config.Ranks)}
 	forMachine := config.ForMachine()
 	if c.Deal != nil {
-		forMachine.NewDealer = func(plan *joblog.Plan) machine.Dealer { return c.Deal(d.forProgram(), plan) }
+		forMachine.NewDealer = func(plan *joblog.Plan, again bool) machine.Dealer { return c.Deal(d.forProgram(), plan, again) }
 	}
 	d.machine = machine.New(forMachine, log)
 	err = d.run(ctx)

@@ -95,7 +95,7 @@ func (d *wayward) Deal(now time.Duration, ranks []lockstep.RankState) []lockstep
 		if err := exactjson.Unmarshal(orders[i].Data, &o); err != nil {
 			panic(err)
 		}
-		if o.Hasty = o.Hasty || d.haste; o.Slow || o.Portion > 0 {
+		if o.Hasty = o.Hasty || d.haste; o.Slow {
 			d.befell(slowLinks)
 		}
 		orders[i].Data = must(exactjson.Marshal(o))

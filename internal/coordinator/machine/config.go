@@ -27,8 +27,8 @@ type Config struct {
 	MaxCost      float64
 	Coordinators []string
 	Platform     launch.Config
-	// NewDealer, if not nil, returns the dealer of an attempt with some plan, or nil.
-	NewDealer func(*joblog.Plan) Dealer
+	// NewDealer, if not nil, returns the dealer of an attempt with some plan, or nil. With again, its round may have been opened before.
+	NewDealer func(plan *joblog.Plan, again bool) Dealer
 
 	// These say how this coordinator has come to be in charge, and what it was told of the earlier ones.
 	Job                     wire.Job

@@ -140,12 +140,14 @@ type Machine struct {
 	// rendezvousWorks says that it has registered some worker of this run, or may have.
 	rendezvousWorks bool
 
-	opened    time.Duration
-	attempt   attemptState
-	setbacks  setbacks
-	saving    *joblog.Save      // the round to log, while the program plans the next
-	entry     *pendingEntry     // nil unless one is being written
-	incidents []report.Incident // that the log lacks
+	opened time.Duration
+	// openedRound is the round that this coordinator has last opened, or zero.
+	openedRound wire.Round
+	attempt     attemptState
+	setbacks    setbacks
+	saving      *joblog.Save      // the round to log, while the program plans the next
+	entry       *pendingEntry     // nil unless one is being written
+	incidents   []report.Incident // that the log lacks
 	// replaced says that a rank has got a new worker since the last attempt was ended.
 	replaced bool
 	// replanning is why the current round was last planned again.

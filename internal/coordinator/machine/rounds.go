@@ -43,8 +43,9 @@ func (m *Machine) open() {
 		}
 	}
 	m.changes = nil
-	if m.config.NewDealer != nil {
-		m.attempt.dealer = m.config.NewDealer(m.log.Plan)
+	again := m.log.Attempt.Round <= m.openedRound || m.openedRound == 0 && m.log.Epoch > 1
+	if m.openedRound = m.log.Attempt.Round; m.config.NewDealer != nil {
+		m.attempt.dealer = m.config.NewDealer(m.log.Plan, again)
 		m.deal()
 	}
 }

@@ -43,7 +43,7 @@ func actionsOf[A any](s harness) (actions []A) {
 // echoing has each seal's note sent to rank 0 as an order, and returns all notes that the dealers have heard.
 func (s harness) echoing() (heard *string) {
 	heard = new(string)
-	s.config.NewDealer = func(*joblog.Plan) Dealer {
+	s.config.NewDealer = func(*joblog.Plan, bool) Dealer {
 		return func(_ time.Duration, seals []Seal, _ []RankState) (orders []Order, _ error) {
 			*heard += notesOf(seals)
 			for _, seal := range seals {

@@ -25,7 +25,7 @@ func Deal(s *lockstep.Saved) (lockstep.Dealer, error) {
 		return nil, nil
 	}
 	terms := schedule.Terms{
-		Life: s.Lifetime, Timeout: s.RoundTimeout, Takes: duration(p.Modelled), Slow: j.Setting.Slow, HasSurplus: p.Pace.HasSurplus,
+		Life: s.Lifetime, Timeout: s.RoundTimeout, IsRetry: s.Disturbed, Takes: duration(p.Modelled), Slow: j.Setting.Slow, HasSurplus: p.Pace.HasSurplus,
 		Least:   p.leastRanks(),
 		TakesAt: p.takesAt(),
 		IsRigid: p.Sides[skew.Probe].beginsInSequential,

@@ -110,8 +110,15 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 		}
 		r := w.newRun(w.plan()).finish()
 		r.take()
-		relieves := 4*int(w.portions[c.slow-1]) < 3*int(w.portions[5]) || w.spared.Has(0)
-		if r.dealer.regroups != c.ends || c.ends && r.now > c.at+3*longWait || relieves != c.spares {
+		var relieved plan.Ranges // those that get nothing, or clearly less than the most
+		for rank, portion := range w.portions {
+			if w.spared.Has(rank) || 2*int(portion) < int(slices.Max(w.portions)) {
+				relieved.Add(rank)
+			} else if portion != slices.Max(w.portions) {
+				t.Errorf("%s: the portions are %v", name, w.portions)
+			}
+		}
+		if r.dealer.regroups != c.ends || c.ends && r.now > c.at+3*longWait || slices.Equal(relieved, plan.Below(c.slow)) != c.spares || !c.spares && len(relieved) > 0 {
 			t.Errorf("%s: the round took %v, has spared %v, and given the portions %v", name, r.now, w.spared, w.portions)
 		}
 		if c.at > 0 && (w.p.Tables[skew.Probe].Done() < 30 || w.p.Shape.FlagsLost) {
@@ -250,6 +257,7 @@ func TestARoundRunsOnOnlyWhileThatMayFinishItsStep(t *testing.T) {
 	for name, c := range map[string]struct {
 		cost, firstLate, timeout, stuckAt time.Duration
 		laterRows                         int64
+		isRetry                           bool
 		woundUp                           time.Duration // at the latest, or zero if it finishes
 	}{
 		"a step of 90 s":            {cost: 3 * time.Second},
@@ -259,6 +267,7 @@ func TestARoundRunsOnOnlyWhileThatMayFinishItsStep(t *testing.T) {
 		"one of half an hour":       {cost: time.Minute, woundUp: 75 * time.Second},
 		"a tenth of a step":         {cost: 3 * time.Second, laterRows: 540, woundUp: 72 * time.Second},
 		"a timeout of four minutes": {cost: 3 * time.Second, timeout: 4 * time.Minute, woundUp: 80 * time.Second},
+		"a second attempt":          {cost: 3 * time.Second, isRetry: true, woundUp: RoundTime},
 		"a round that is stuck":     {cost: 2 * time.Second, stuckAt: 50 * time.Second, woundUp: 66 * time.Second},
 	} {
 		w := evenWorld(t, false)
@@ -276,7 +285,7 @@ func TestARoundRunsOnOnlyWhileThatMayFinishItsStep(t *testing.T) {
 		splits := &w.p.Tables[skew.Probe].Splits
 		*splits = append(*splits, split.Span{From: 60, To: 60 + c.laterRows})
 		r := w.newRun(work, shares)
-		r.dealer.Timeout = c.timeout
+		r.dealer.Timeout, r.dealer.IsRetry = c.timeout, c.isRetry
 		if d := r.finish().dealer; d.rows.areCovered() != (c.woundUp == 0) || c.woundUp > 0 && (d.ending < RoundTime || d.ending > c.woundUp) {
 			t.Errorf("%s: it was wound up after %v, and has %d rows", name, d.ending, d.rows.counted)
 		}

@@ -92,7 +92,7 @@ func (t *Table) apportion(portions []byte) {
 		}), 0)
 		span, wanted := spans[at], max(due[rank]+owed, 0)
 		if t.Splits[rank], spans, owed = span, slices.Delete(spans, at, at+1), 0; rows.Bytes(span) > near*wanted {
-			t.Splits[rank] = rows.Front(span, wanted, NearestEdge*due[rank])
+			t.Splits[rank] = t.source.Front(span, wanted, NearestEdge*due[rank])
 			if span.From, owed = t.Splits[rank].To, wanted-rows.Bytes(t.Splits[rank]); span.Rows() > 0 {
 				at, _ = slices.BinarySearchFunc(spans, span, largestFirst)
 				spans = slices.Insert(spans, at, span)

@@ -62,7 +62,10 @@ type groups []split.Group
 
 func (g groups) Offsets() *split.Offsets   { return split.NewOffsets(g) }
 func (g groups) Splits(n int) []split.Span { return g.Offsets().Divide(g.all(), n, split.Slack) }
-func (g groups) all() split.Span           { return g.Offsets().All() }
+func (g groups) Front(s split.Span, bytes, slack float64) split.Span {
+	return g.Offsets().Front(s, bytes, slack)
+}
+func (g groups) all() split.Span { return g.Offsets().All() }
 
 func bitsOf(s split.Span) uint64 { return 1<<s.To - 1<<s.From }
 

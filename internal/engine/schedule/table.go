@@ -15,6 +15,8 @@ type Source interface {
 	Offsets() *split.Offsets
 	// Splits divides all of it among so many ranks.
 	Splits(n int) []split.Span
+	// Front returns about so many bytes from the beginning of a span. It may be off by slack to end at the edge of a row group.
+	Front(s split.Span, bytes, slack float64) split.Span
 }
 
 // A Table is how far the job has got with an input. Each of its rows is in exactly one of Splits, Open and Covered.

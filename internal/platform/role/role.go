@@ -44,7 +44,7 @@ type Program struct {
 	Inputs        func(context.Context, coordinator.Config) ([]joblog.Input, error)
 	Ahead         func(coordinator.Config) []store.Object
 	Plan          coordinator.Planner
-	Deal          func(coordinator.Config, *joblog.Plan) machine.Dealer
+	Deal          func(coordinator.Config, *joblog.Plan, bool) machine.Dealer
 }
 
 // Requested reports whether a process with these arguments was started as a part of a job.
