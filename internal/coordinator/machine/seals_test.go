@@ -242,3 +242,26 @@ func TestABurstOfSealsGetsFewReceipts(t *testing.T) {
 	s.Tick()
 	s.expectReceipts("1000 on 1")
 }
+
+func TestADealerIsToldIfItsRoundMayHaveBeenOpenedBefore(t *testing.T) {
+	var told []bool
+	note := func(_ *joblog.Plan, again bool) Dealer {
+		told = append(told, again)
+		return nil
+	}
+	s := newEmptyHarness(t, 1)
+	s.config.NewDealer = note
+	s.arrive(1, 0)
+	s.Message(1, control.Up{Attempt: s.log.Attempt, Failure: &control.Failure{Recovery: control.Redo}})
+	s.Appended(s.Actions[len(s.Actions)-1].(Append).Entry)
+	s.finish(1)
+	s.save()
+	s = s.takeOver()
+	s.config.NewDealer = note
+	s.reconnect(1, 0, first(0))
+	s.finish(1)
+	s.save()
+	if want := []bool{false, true, false, true, false}; !slices.Equal(told, want) {
+		t.Errorf("a round, its redo, the next, its takeover and the next were told %v", told)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lockstep"
+	"lockstep/internal/data/text"
 	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/skew"
 	"lockstep/internal/engine/split"
@@ -62,6 +63,19 @@ func TestAFillHasMoreMorselsOnASlowLinkAmongFewRanks(t *testing.T) {
 		p := mainJob(t, c.ranks, lockstep.Limits{LinkRate: c.rate, Memory: 8 * plan.GiB})
 		if n := p.finerMorsels(skew.Probe, p.Sides[skew.Probe].Splits(c.ranks)[3], 1); n > 1 != c.finer {
 			t.Errorf("%s: %d morsels", name, n)
+		}
+	}
+}
+
+func TestAPortionTakesWholeFilesIfTheyCanOnlyBeReadFromTheirStart(t *testing.T) {
+	side := &mainJob(t, 16, lockstep.Limits{Memory: 8 * plan.GiB}).Sides[skew.Probe]
+	files, rows := side.table.Catalog.Files, side.Offsets()
+	for i := range files {
+		files[i].Text = &text.Layout{Packing: text.Gzip}
+	}
+	for part, last := range map[float64]int{0.3: 0, 1.3: 0, 1.7: 1} {
+		if got := side.Front(rows.All(), part*rows.Bytes(files[0].Span), 0); got.To != files[last].To {
+			t.Errorf("%v files end at %d, and not at %d", part, got.To, files[last].To)
 		}
 	}
 }
