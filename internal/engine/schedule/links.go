@@ -66,6 +66,8 @@ func (l *link) note(isBusy bool, now, passed, steadyFor time.Duration) {
 type speed struct {
 	*worker
 	low, usual, high float64
+	// latest is by its last reading.
+	latest float64
 }
 
 func (s speed) isNoisy() bool { return s.usual > noisy*s.low || s.low == 0 }
@@ -75,14 +77,14 @@ func (d *Dealer) speedOf(w *worker) speed {
 		return speed{worker: w}
 	}
 	sorted := slices.SortedFunc(slices.Values(w.readings), func(a, b reading) int { return cmp.Compare(a.rate, b.rate) })
-	at := func(i int) float64 { return 1 / max(d.TakesAt(sorted[i].rate), time.Millisecond).Seconds() }
-	return speed{w, at(0), at(len(sorted) / 2), at(len(sorted) - 1)}
+	at := func(rate float64) float64 { return 1 / max(d.TakesAt(rate), time.Millisecond).Seconds() }
+	return speed{w, at(sorted[0].rate), at(sorted[len(sorted)/2].rate), at(sorted[len(sorted)-1].rate), at(w.rate)}
 }
 
 // links is what the Dealer makes of the workers' rates.
 type links struct {
 	at time.Duration
-	// soonest is how long the round would take with the portions that fit the links.
+	// soonest is how long the round would take if all had the mean link.
 	soonest time.Duration
 	// spared and portions are what the next round should have: as an Attendance's Absent and Portions.
 	spared   plan.Ranges
@@ -103,16 +105,15 @@ func (d *Dealer) steadyFor() time.Duration {
 
 func (d *Dealer) isSlow(w *worker) bool { return w.slowFor >= d.steadyFor() }
 
-func (d *Dealer) reviewLinks() {
-	if d.regroups {
-		return
-	}
-	live := slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool { return !w.isLive() })
-	last, passed, best := d.links, d.now-d.links.at, 0.0
+// readLinks notes the live workers' rates, and returns their speeds in falling order, or nil if none is gauged.
+func (d *Dealer) readLinks(passed time.Duration) (speeds []speed) {
+	live, best := slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool { return !w.isLive() }), 0.0
 	for _, w := range live {
 		best = max(best, w.rate)
 	}
-	var speeds []speed
+	if best == 0 {
+		return nil
+	}
 	for _, w := range live {
 		if w.rate >= slowRate*best || w.rate == 0 && !d.Slow.Has(w.rank) {
 			w.slowFor = 0
@@ -124,34 +125,47 @@ func (d *Dealer) reviewLinks() {
 		w.note(w.Busy, d.now, passed, d.steadyFor())
 		speeds = append(speeds, d.speedOf(w))
 	}
-	d.links = links{at: d.now, spared: d.Slow, portions: d.progress.Portions, slowFor: max(last.slowFor-passed, 0)}
-	if best == 0 {
+	slices.SortFunc(speeds, func(a, b speed) int { return cmp.Compare(b.usual, a.usual) })
+	return speeds
+}
+
+func (d *Dealer) reviewLinks() {
+	if d.regroups {
 		return
 	}
-	slices.SortFunc(speeds, func(a, b speed) int { return cmp.Compare(b.usual, a.usual) })
-	isCalm := count(speeds, speed.isNoisy) <= len(speeds)/noisyOneIn
+	last, passed, l := d.links, d.now-d.links.at, &d.links
+	speeds := d.readLinks(passed)
+	*l = links{at: d.now, spared: d.Slow, portions: d.progress.Portions, slowFor: max(last.slowFor-passed, 0)}
+	if speeds == nil {
+		return
+	}
+	isCalm, gauged := areCalm(speeds), mean{}
 	for i, s := range speeds {
 		if isCalm && !s.isNoisy() { // Buffers make single readings too high.
 			speeds[i].high = s.usual
 		}
+		if s.usual > 0 {
+			gauged.add(s.usual, 1)
+		}
 	}
+	l.soonest = time.Duration(float64(time.Second) / gauged.get())
 	spared, portions := d.fit(speeds)
 	present := slices.Collect(plan.Below(len(d.workers)).Without(spared).All)
 	next := relative(len(d.workers), spared, allot(portions, present, d.Least))
 	without := takesWith(speeds, next)
-	d.links.soonest = time.Duration(without * float64(time.Second))
 	with, pacer := d.takesAsItIs(speeds, without, isCalm)
-	// Where all share a bottleneck, rates go up and down, and those who get more of it are busy too.
-	isClear := isCalm && isClearlyLess(without, with) || with > doubtful*without
-	if l := &d.links; isClear {
-		l.spared, l.portions, l.with, l.without = spared, portions, with, without
-		l.slowFor = max(last.slowFor+passed, d.steadyFor())
-		l.before = max(d.now-l.slowFor-pacer.gaugedAt, 0)
-		l.lost = d.now - pacer.came - l.before
-		l.waits = mostWait(speeds, next) || isCalm && d.progress.Planned.find(plan.Filling) >= 0 && d.buckets.done == 0
-	} else {
+	if with <= doubtful*without && (!isCalm || !isClearlyLess(without, with)) {
 		l.spared = d.stillSlow(portions)
+		return
 	}
+	l.spared, l.portions, l.with, l.without = spared, portions, with, without
+	l.slowFor = max(last.slowFor+passed, d.steadyFor())
+	l.before = max(d.now-l.slowFor-pacer.gaugedAt, 0)
+	l.lost = d.now - pacer.came - l.before
+	// Where all share a bottleneck, those who get more of it are busy too, and their rates go up and down.
+	good := slices.DeleteFunc(slices.Clone(speeds), func(s speed) bool { return portions[s.rank] < fullPortion })
+	isEarly := d.rows.counted == 0 && (d.rows.at >= 0 || d.buckets.done == 0)
+	l.waits = mostWait(speeds, next) || isEarly && d.progress.Planned.find(plan.Filling) >= 0 && areCalm(good)
 }
 
 // stillSlow returns the ranks that the round does without, unless their links have recovered. One that is no longer gauged is tried again in the next step.
@@ -164,13 +178,8 @@ func (d *Dealer) stillSlow(fitting []byte) (slow plan.Ranges) {
 	return slow
 }
 
-func count(speeds []speed, is func(speed) bool) (n int) {
-	for _, s := range speeds {
-		if is(s) {
-			n++
-		}
-	}
-	return n
+func areCalm(speeds []speed) bool {
+	return len(speeds)-len(slices.DeleteFunc(slices.Clone(speeds), speed.isNoisy)) <= len(speeds)/noisyOneIn
 }
 
 // takesAsItIs returns the seconds that the round takes with its own portions, and a worker for which that holds. It would take the best ones at least.
@@ -219,8 +228,12 @@ func (d *Dealer) fit(speeds []speed) (spared plan.Ranges, portions []byte) {
 			break
 		}
 	}
-	portions, rest = make([]byte, len(d.workers)), 0
-	for _, s := range speeds {
+	portions, rest, speeds = make([]byte, len(d.workers)), 0, slices.Clone(speeds)
+	for i := range speeds {
+		s := &speeds[i]
+		if s.latest < s.high/doubtful { // It may have just turned slow with others, and would hold up the next round.
+			s.usual, s.high = min(s.usual, s.latest), s.latest
+		}
 		if s.high < good/2 {
 			rest += s.usual
 		}
