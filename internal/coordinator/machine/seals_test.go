@@ -43,7 +43,7 @@ func actionsOf[A any](s harness) (actions []A) {
 // echoing has each seal's note sent to rank 0 as an order, and returns all notes that the dealers have heard.
 func (s harness) echoing() (heard *string) {
 	heard = new(string)
-	s.config.NewDealer = func(*joblog.Plan) Dealer {
+	s.config.NewDealer = func(*joblog.Plan, bool) Dealer {
 		return func(_ time.Duration, seals []Seal, _ []RankState) (orders []Order, _ error) {
 			*heard += notesOf(seals)
 			for _, seal := range seals {
@@ -241,4 +241,27 @@ func TestABurstOfSealsGetsFewReceipts(t *testing.T) {
 	s.Actions = nil
 	s.Tick()
 	s.expectReceipts("1000 on 1")
+}
+
+func TestADealerIsToldIfItsRoundMayHaveBeenOpenedBefore(t *testing.T) {
+	var told []bool
+	note := func(_ *joblog.Plan, again bool) Dealer {
+		told = append(told, again)
+		return nil
+	}
+	s := newEmptyHarness(t, 1)
+	s.config.NewDealer = note
+	s.arrive(1, 0)
+	s.Message(1, control.Up{Attempt: s.log.Attempt, Failure: &control.Failure{Recovery: control.Redo}})
+	s.Appended(s.Actions[len(s.Actions)-1].(Append).Entry)
+	s.finish(1)
+	s.save()
+	s = s.takeOver()
+	s.config.NewDealer = note
+	s.reconnect(1, 0, first(0))
+	s.finish(1)
+	s.save()
+	if want := []bool{false, true, false, true, false}; !slices.Equal(told, want) {
+		t.Errorf("a round, its redo, the next, its takeover and the next were told %v", told)
+	}
 }
