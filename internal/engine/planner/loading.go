@@ -40,6 +40,9 @@ func (p *step) tooSlowToLoad(loading float64) *flow.Shortage {
 		return nil
 	}
 	rest, ranks := p.rest(probing), float64(p.ranks())
+	if t := &p.Progress.Tables[skew.Probe]; t.Open != nil { // Those are only what the next round has.
+		rest.rows[skew.Probe] += p.mostRows(skew.Probe, t.Splits)
+	}
 	all := work{plan: p.Plan, phase: joining, waves: 1, rows: [2]float64{float64(p.Sides[skew.Build].Rows) / ranks, float64(p.Sides[skew.Probe].Rows) / ranks}}
 	left, again := p.workSeconds(rest), p.workSeconds(all)
 	if !p.Progress.Begun() && again < lifeUsed*life { // The first workers will do.
@@ -66,7 +69,11 @@ func (p *step) tooSlowToLoad(loading float64) *flow.Shortage {
 }
 
 // watchLoading gives the step up if most ranks have been slower to load than it was planned for. One slow link is no reason, nor is an outage.
+// A sample may have changed the plan, and with that what staying whole is worth.
 func (p *step) watchLoading(results []plan.Result) {
+	if p.Phase == sampling && !p.NeedsSampling && p.GivesUp == nil {
+		p.GivesUp = p.tooSlowToLoad(p.ownLoading())
+	}
 	seconds := make([]float64, len(results))
 	for rank, r := range results {
 		seconds[rank] = r.Loading.Seconds()

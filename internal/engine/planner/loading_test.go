@@ -9,6 +9,8 @@ import (
 	"lockstep/internal/data/parquet"
 	"lockstep/internal/engine/flow"
 	"lockstep/internal/engine/plan"
+	"lockstep/internal/engine/schedule"
+	"lockstep/internal/engine/skew"
 )
 
 // onSlowLinks begins a join in which each of four ranks takes about 100 s to load its partition.
@@ -60,6 +62,23 @@ func TestAJoinIsDividedBeforeItFailsForItsWorkersLives(t *testing.T) {
 		if p.watchLoading(make([]plan.Result, 4)); (p.nextPhase() == undoing) != divides {
 			t.Errorf("after %v halvings the next round is to %v", halvings, p.nextPhase())
 		}
+	}
+}
+
+func TestAnOpenPassDoesNotHideTheRowsThatRemain(t *testing.T) {
+	p := onSlowLinks(t, 5*time.Minute, 20).Step
+	p.Progress.Tables[skew.Build].Rounds, p.Progress.Tables[skew.Build].Splits = 1, nil
+	p.Progress.Tables[skew.Probe].Open = &schedule.Pass{Lacking: plan.Below(1)}
+	if p.tooSlowToLoad(260) == nil {
+		t.Error("the join stays whole")
+	}
+}
+
+func TestAJoinIsDividedIfItsSampleMakesThatWorthwhile(t *testing.T) {
+	p := onSlowLinks(t, 5*time.Minute, 20).Step
+	p.Phase, p.NeedsSampling, p.Held = sampling, false, 2.7*p.Held
+	if p.watchLoading(make([]plan.Result, 4)); p.nextPhase() != undoing {
+		t.Errorf("the next round is to %v", p.nextPhase())
 	}
 }
 
