@@ -93,7 +93,7 @@ type Orders struct {
 	Portion byte `json:",omitempty"`
 	// Lasting, unless it is zero, comes with Stop. It says that workers have lasted only so long on average, which is too short for the round's pass.
 	Lasting time.Duration `json:",omitempty"`
-	// Hasty says that workers keep dying, so that each morsel is worth a seal, even if that ends a file.
+	// Hasty says that workers keep dying, or may not outlast the round, so that each morsel is worth a seal, even if that ends a file.
 	Hasty bool `json:",omitempty"`
 	// SaveFills says that they die so often that a fill's morsels, and the second copies that are fetched of them, are worth saving.
 	SaveFills bool `json:",omitempty"`

@@ -14,6 +14,11 @@ import (
 // requests, and a store allows about a third as many a second.
 const MostSections = 1 << 14
 
+// isHasty reports whether workers are likely to be lost before they have ended their files: they keep dying, or the round takes much of a life.
+func (d *Dealer) isHasty() bool {
+	return d.lost >= hastyLosses || d.Life > 0 && d.Life < 2*min(d.Takes, RoundTime)
+}
+
 // reviewLosses has the fills saved once many workers have been lost, if any buckets may yet have to be fetched from the makers.
 func (b *bucketDealer) reviewLosses() {
 	const oneIn = 8

@@ -67,3 +67,16 @@ func TestALostWorkersBucketsAreSharedByItsSuccessorAndWhoeverIsThrough(t *testin
 		t.Errorf("the one who is through is dealt %+v", deals)
 	}
 }
+
+func TestEachMorselIsSealedIfTheRoundTakesMuchOfAShortLife(t *testing.T) {
+	for terms, hasty := range map[[2]time.Duration]bool{
+		{10 * time.Second, 6 * time.Second}: true, {10 * time.Second, 4 * time.Second}: false, {15 * time.Minute, time.Hour}: false, {0, time.Hour}: false,
+	} {
+		w := evenWorld(t, false)
+		w.plan()
+		d := NewDealer(w.p, Terms{Life: terms[0], Takes: terms[1]})
+		if got := d.Deal(0, slices.Repeat([]Presence{{Worker: 1}}, w.ranks))[0].Hasty; got != hasty {
+			t.Errorf("with lives of %v and a round of %v, it is hasty: %v", terms[0], terms[1], got)
+		}
+	}
+}
