@@ -4,11 +4,13 @@ package text
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 
 	"lockstep/internal/data/columnar"
+	"lockstep/internal/lazy"
 )
 
 // dumpNull is the NULL of a database's dump with tabs, and of what Lockstep prints. Such text has no quotes, and writes \\, \t, \n and \r.
@@ -93,12 +95,21 @@ func (s *Syntax) checkNoDump(text []byte, cells []extent) error {
 		var h habits
 		h.see(s, text, cells[i:i+1])
 		isQuoted := s.Quote != 0 && cell.from > 0 && text[cell.from-1] == s.Quote
-		if (h.dumpNulls || h.dumpEscapes) && !h.bareBackslashes && !isQuoted {
+		if (h.dumpNulls || h.dumpEscapes) && !h.bareBackslashes && !isQuoted && !ownsItsBackslashes(cell.of(text)) {
 			return flawAt(cell.from, "a backslash in the value %#q may be an escape, as in a database's dump or in what Lockstep prints. If it is, %s, and otherwise #escape=none",
 				brief(cell.of(text)), advise("quote=none&escape=backslash"))
 		}
 	}
 	return nil
+}
+
+// windowsPath begins as only a path does, or leads through folders to a file with a suffix.
+var windowsPath = lazy.Compile(`^(\.\.?|%\w+%|\\\\[\w.$-]+)(\\[^\\]+)+\\?$|^[\w-]*(\\[\w-]+)+(\.\w+)+$`)
+
+// ownsItsBackslashes reports whether a value is a path of Windows or JSON, and would be neither with its escapes undone.
+func ownsItsBackslashes(value []byte) bool {
+	// JSON has no bare tab or line end in a string, so a dump of it has only doubled backslashes there.
+	return windowsPath().Match(value) || json.Valid(value) && bytes.Contains(bytes.ReplaceAll(value, []byte(`\\`), nil), []byte(`\`))
 }
 
 // With guessedNulls, nothing but its NULLs speaks for a dump, and writers of CSV can spell them so too.

@@ -139,6 +139,12 @@ func TestTextThatMayBeADumpWithNoNullInItsSampleAsks(t *testing.T) {
 			t.Errorf("%s gives %.200s", cell, got)
 		}
 	}
+	for _, own := range []string{`\\nas\runs\tumor.bam`, `data\normal.bam`, `\temp\run.vcf.gz`, `..\runs\`, `%TEMP%\run`, `{"a":"x\ny"}`} {
+		check(t, []example{{"t.tsv", "a\tb\n1\t" + own + "\n", ab + "1|" + own}})
+	}
+	for _, printed := range []string{`\\\\nas\\runs`, `data\\normal.bam`, `\\temp\\run`, `a.txt\nb.txt`, `{"a":"x\\ny"}`, `{\n"a":1}`} {
+		check(t, []example{{"t.tsv", "a\tb\n1\t" + printed + "\n", "error: " + asks}})
+	}
 	table := must(inspect("t.tsv", []byte(escaped)))
 	if rows, err := table.scan(must(table.open(0)), 0, 1, 0); err != nil || len(rows) != 1 {
 		t.Errorf("the other column gives %v, %v", rows, err)
