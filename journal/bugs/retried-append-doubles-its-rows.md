@@ -41,6 +41,10 @@ A local file's version has its inode and its times, so a script that exports and
 A large file that changes only in its middle, and keeps its size, is then refused as a retry, with `txn` as the way on. A script that can meet that can also meet a night with no change, and needs a `txn` for it anyway.
 The bytes are read after the job, so they count only if the file is still the one in the log. The digest moved from the report to the Python package, its one user, so that no other job pays.
 
+A review then tried two ordinary scripts, and both still doubled their rows: one exported into a `TemporaryDirectory`, and the other to `.csv.gz`, which notes the time.
+A name that `tempfile` or `mktemp` drew says as little as the place of a table in memory, so such names are now numbered as they come in the arguments. To drop them would take two tables that had changed places for a retry. Only an input's names count, or the gene `tmprss2_erg` in a query would.
+gzip's four bytes are not hashed. `test_a_retry_is_known_though_gzip_notes_another_time`, `test_a_retry_is_known_though_its_inputs_get_other_temporary_names`.
+
 ## Another writer's overwrite
 
 A writer that reads the table and overwrites it logs the same as one that brings other rows, so no rule on the history can be right for both. The rows can say it. Once the history has called them gone, five of the job's rows are looked for in the files that have come since, in the job's partitions.
@@ -53,4 +57,4 @@ The tests are `test_a_retry_is_known_though_it_writes_its_input_again` and the f
 ## Still open
 
 A script that reads the table that it appends to: `test_a_retry_that_reads_the_table_doubles_no_rows` is expected to fail. No fix is possible there. A loop that appends `SELECT max(k) + 1 FROM t` twice makes the same calls on the same tables as one such call and its retry.
-An input with a new name or other bytes, as gzip's time stamp gives it, is another night's for all that we can see. So are rows whose values another writer has changed as it overwrote the table.
+An input with another new name or other bytes, or a gzip file on S3 with another time stamp, is another night's for all that we can see. So are rows whose values another writer has changed as it overwrote the table.

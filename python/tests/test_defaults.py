@@ -2,7 +2,9 @@
 
 import datetime
 import decimal
+import gzip
 import os
+import tempfile
 import time
 from pathlib import Path
 
@@ -80,6 +82,33 @@ def test_a_retry_is_known_though_it_writes_its_input_again(lake, monkeypatch, ha
     call(1, 3, when=2)
     call(4, 3, when=2)
     assert held(lake) == [1, 1, 2, 3, 3, 4]
+
+
+def test_a_retry_is_known_though_gzip_notes_another_time(lake):
+    def call(when):
+        Path("t.csv.gz").write_bytes(gzip.compress(b"k,night\n1,a\n2,a\n", mtime=when))
+        write(lake.load(), "t.csv.gz")
+
+    call(when=1)
+    with pytest.raises(lockstep.Refused, match="still has them"):
+        call(when=2)
+    assert held(lake) == [1, 2]
+
+
+def test_a_retry_is_known_though_its_inputs_get_other_temporary_names(lake):
+    def call(kept, other, label="/tmprss2_erg"):
+        with tempfile.TemporaryDirectory(dir=".") as folder, tempfile.NamedTemporaryFile(dir=".", suffix=".parquet") as file:
+            pq.write_table(kept, f"{folder}/t.parquet")
+            pq.write_table(other, file.name)
+            query = f"SELECT k, '{label}'[-3:] AS night FROM t WHERE k NOT IN (SELECT k FROM u)"
+            lockstep.sql(query, tables={"t": folder, "u": file.name}, out=lake.load(), workers=1, no_namespaces=True)
+
+    call(ROWS, OTHER)
+    with pytest.raises(lockstep.Refused, match="still has them"):
+        call(ROWS, OTHER)
+    call(OTHER, ROWS)
+    call(OTHER, ROWS, "/tmprss2_etv")
+    assert held(lake) == [-1, -1, 1, 2]
 
 
 def test_an_input_that_is_replaced_after_the_job_is_not_taken_for_the_jobs(lake, monkeypatch):

@@ -27,6 +27,10 @@ STAGED_IN_ARGUMENTS = re.compile(rb',?"(?:[^"\\]|\\.)*' + STAGED.encode() + rb'[
 # A job may need little of a large table, so only this much of its local files is hashed, in equal shares.
 # A share of more files than that would not reach into their footers.
 HASHED_BYTES, MOST_HASHED_FILES = 16 << 20, 1024
+# A name that tempfile or mktemp has drawn. Each try of a script gets another.
+DRAWN_NAME = re.compile(r"(?<=/)tmp(?:[a-z0-9_]{8}|\.[A-Za-z0-9]{10})")
+# How gzip begins a file, and where it notes the time.
+GZIP, GZIP_TIME = b"\x1f\x8b\x08", slice(4, 8)
 # So many of a job's rows are looked for in the table, by so many of their columns. Each pair is a comparison for every row there.
 SOUGHT_ROWS, SOUGHT_COLUMNS = 5, 64
 
@@ -42,14 +46,30 @@ def describe_job(location: str, job: str, by_content: bool) -> str:
     versions = [(one["name"], one["version"]) for one in inputs if one["name"] != PROGRAM and STAGED not in one["name"]]
     if by_content and len(versions) <= MOST_HASHED_FILES:
         versions = [(name, _content(name, version, HASHED_BYTES // len(versions))) for name, version in versions]
+        arguments, versions = _without_drawn_names(arguments, versions)
     return repr((entry["takeover"]["program"], arguments, versions))
+
+
+def _without_drawn_names(arguments: bytes, versions: list[tuple[str, str]]) -> tuple[bytes, list[tuple[str, str]]]:
+    """Numbers them as they come in the arguments, so that two tables cannot change places."""
+    text = arguments.decode(errors="surrogateescape")
+    drawn = dict.fromkeys(found for name, _ in versions for found in DRAWN_NAME.findall(name))
+    numbers = {name: f"tmp{i}" for i, name in enumerate(sorted(drawn, key=text.find))}
+
+    def numbered(text: str) -> str:
+        return DRAWN_NAME.sub(lambda found: numbers.get(found[0], found[0]), text)
+
+    return numbered(text).encode(errors="surrogateescape"), sorted((numbered(name), version) for name, version in versions)
 
 
 def _content(name: str, version: str, most_bytes: int) -> str:
     """Returns a version that lasts if a local file is written again with the same bytes, as an ETag does."""
     if os.path.isabs(name) and os.path.isfile(name):
         with suppress(OSError), open(name, "rb") as file:
-            ends = hashlib.sha256(file.read(most_bytes // 2))
+            start = bytearray(file.read(most_bytes // 2))
+            if start.startswith(GZIP):
+                del start[GZIP_TIME]
+            ends = hashlib.sha256(start)
             file.seek(max(file.tell(), os.fstat(file.fileno()).st_size - most_bytes // 2))
             ends.update(file.read(most_bytes // 2))
             now = os.fstat(file.fileno())
