@@ -20,9 +20,13 @@ Valid both ways is just when the reader asks. So where nothing in the sample spe
 | Print a mark, or quotes as in CSV | It breaks every reader of the documented format |
 | Fail at the value, in a column that the job reads | Chosen |
 
-**Cost.** One search for a backslash in each batch of strings. A raw TSV file whose only backslashes look like escapes needs `escape=none`. Windows paths, and files with a quoted cell or any other backslash in the sample, are read as before.
+**Cost.** One search for a backslash in each batch of strings. A raw TSV file whose only backslashes look like escapes needs `escape=none`. Files with a quoted cell or any other backslash in the sample are read as before.
+
+**That refused sound files.** A review wrote 14 kinds of raw values, early and late in a file, and 19 of the 28 files were refused. `t`, `n` and `r` begin `tumor`, `normal`, `temp` and `runs`, so `data\tumor.bam` and `\\nas\runs` have only escapes, as has JSON with `\n`.
+Now a value does not ask if it is a path of Windows or JSON, and would be neither once undone. That is judged for each value, and never for the table: one false sign there would keep a true dump's escapes.
+`LAB\tom` and `$\nu$` still ask if the sample has no other backslash. The price is that a printed value such as `data`, a tab and `umor.bam` is again read with its escape.
 
 **Test.** `TestWhatIsPrintedIsReadBackAsItsRows`, `TestQuotesAndEscapesAreUndone`, `TestALateCellThatContradictsGuessedQuotesFails`, `TestTextThatMayBeADumpWithNoNullInItsSampleAsks`, `test_printed_tsv_with_no_null_asks_before_it_is_read_back`.
 
 **Still open,** and expected to fail: `test_printed_tsv_with_no_null_is_read_back_with_the_quotes_of_its_values`. The value `"a"` is printed with the bytes that R's `write.table` gives the value `a`, so to ask would stop every file of R's.
-Such a cell also says that the file is no dump, so its backslashes stay.
+Such a cell also says that the file is no dump, so its backslashes stay, also beside `\N`. To ask only where other text is bare would stop files that were typed by hand, which DuckDB, pandas and Polars all read as we do.
