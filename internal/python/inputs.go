@@ -201,11 +201,11 @@ func listInputs(ctx context.Context, directory string, declared []string) (l inp
 		return l, err
 	}
 	found, marked := make([][]store.Object, len(urls)), make([]store.Marks, len(urls))
-	listings, ctx := errgroup.WithContext(ctx)
+	listings, listingCtx := errgroup.WithContext(ctx)
 	listings.SetLimit(listedAtOnce)
 	for i, url := range urls {
 		listings.Go(func() (err error) {
-			if found[i], marked[i], err = listDeclared(ctx, directory, url); err == nil && len(found[i]) == 0 {
+			if found[i], marked[i], err = listDeclared(listingCtx, directory, url); err == nil && len(found[i]) == 0 {
 				err = lockstep.Refuse(fmt.Errorf("the program names %q as an input, which has no files", url))
 			}
 			return err
@@ -214,6 +214,13 @@ func listInputs(ctx context.Context, directory string, declared []string) (l inp
 	if err := listings.Wait(); err != nil {
 		return l, err
 	}
+	all, err := listing.WithEnds(ctx, slices.Concat(found...))
+	if err != nil {
+		return l, err
+	}
+	for _, o := range all {
+		l.files = append(l.files, lockstep.Input{Name: o.Key, Version: fmt.Sprint(o.Size, " ", o.Version)})
+	}
 	l.byInput, l.lists = make([][]store.Object, len(declared)), make([][]store.Object, len(declared))
 	l.localURLs = map[int][]string{}
 	for i, objects := range found {
@@ -221,9 +228,6 @@ func listInputs(ctx context.Context, directory string, declared []string) (l inp
 			l.localURLs[inputOf[i]] = append(l.localURLs[inputOf[i]], urls[i])
 		}
 		l.marks.Add(marked[i])
-		for _, o := range objects {
-			l.files = append(l.files, lockstep.Input{Name: o.Key, Version: fmt.Sprint(o.Size, " ", o.Version)})
-		}
 		if input := inputOf[i]; input >= 0 {
 			l.byInput[input] = append(l.byInput[input], objects...)
 		} else {

@@ -69,6 +69,30 @@ func (l *Listing) pinText(ctx context.Context, s *Stores) error {
 	return reads.Wait()
 }
 
+// WithEnds returns objects, whose keys are whole URLs, with a hash of its last bytes after each weak version.
+// They may be of any kind, so that is as many as a read checks of a footer.
+func WithEnds(ctx context.Context, objects []store.Object) ([]store.Object, error) {
+	var stores Stores
+	objects = slices.Clone(objects)
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(RequestsAtOnce)
+	for i, o := range objects {
+		if !o.HasWeakVersion() || o.Size == 0 {
+			continue
+		}
+		reads.Go(func() error {
+			end := make([]byte, min(o.Size, parquet.FooterEnd))
+			holder, object, err := stores.Object(ctx, File{URL: o.Key, Size: o.Size, Version: o.Version})
+			if err == nil {
+				err = holder.ReadAt(ctx, object, end, o.Size-int64(len(end)))
+			}
+			objects[i].Version += fmt.Sprintf(", ending in %x", xxh3.Hash(end))
+			return err
+		})
+	}
+	return objects, reads.Wait()
+}
+
 // pinned stands before the store for one file, and looks at the end of its footer after every read.
 type pinned struct {
 	store.Store
