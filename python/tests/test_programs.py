@@ -295,14 +295,73 @@ def test_ops_in_other_orders_fail_the_job_behind_a_function_that_is_given_self(r
         run(BEST_IN_TWO_ORDERS % f"def best(self, a, b): return {helper}(self, a, b)")
 
 
+KEYS_IN_TWO_ORDERS = """
+        import numpy, pyarrow as pa
+        def total(r, n): return int(r.all_reduce(n, "sum"))
+        def step(r):
+            keys, sums = %s, {}
+            counts = dict(zip(keys, [1, 1000]) if r.rank < 2 else zip(keys[::-1], [1000, 1]))
+            %s
+        """
+
+
+@pytest.mark.parametrize(
+    ("keys", "loop"),
+    [
+        ('["rows", None]', '{k: r.all_reduce(n, "sum") for k, n in counts.items()}'),
+        ("numpy.arange(2)", 'for k in counts: sums[k] = r.reduce(counts[k], "max", root=1)'),
+        ("[(1, 2), (2, 1)]", "for k, n in counts.items(): sums[k] = total(r, n) / r.ranks"),
+        ('"ab"', 'for k, n in counts.items(): each = r.gather(n); r.write({"key": [k]})'),
+        ('"ab"', "for k in counts: counts[k] = r.broadcast(counts[k])"),
+        ('"ab"', "for k in counts: counts[k] = r.scatter([counts[k]] * r.ranks)"),
+        ('"ab"', "[(k, r.all_gather(counts[k])) for k in counts]"),
+        ('"ab"', '{k: r.shuffle(pa.table({"n": [n]}), by="n") for k, n in counts.items()}'),
+    ],
+)
+def test_a_loop_over_keys_in_different_orders_fails_the_job(run, keys, loop):
+    with pytest.raises(lockstep.Failed, match="same values of `k` in different orders"):
+        run(KEYS_IN_TWO_ORDERS % (keys, loop))
+
+
+def test_a_loop_may_go_in_a_rank_s_own_order_if_no_key_names_its_result(run):
+    program = """
+        import weakref
+        def step(r):
+            ring, total, got = {(r.rank + i) % 2: i for i in range(2)}, 0, {}
+            for name, n in {f"file{peer}": 5 for peer in ring}.items():
+                total += r.all_reduce(n * len(name), "sum")
+            assert total == 100 and [n / r.all_reduce(n, "sum") for n in ring] == list(ring)
+            for peer, i in ring.items():
+                assert r.all_reduce(i, "max") == i
+                got[peer] = r.all_to_all([r.rank] * 2)[peer]
+            for own in f"a{r.rank}", f"b{r.rank}":
+                got[own] = r.all_reduce(1, "sum")
+            table = {"large"}
+            is_held = weakref.ref(table)
+            for name in "ab":
+                got[name] = r.all_reduce(1, "sum")
+            del table
+            assert not is_held()
+            settings(r, depth=3)
+        def settings(r, depth):
+            given = locals()
+            for name in "ab":
+                {}[name] = r.all_reduce(1, "sum")
+            assert list(given) == ["r", "depth"]
+        """
+    run(program, workers=2)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_equal_collectives_in_different_orders_are_not_mixed(run):
     """They are, as in MPI: a right program may make the very same calls."""
     program = """
         def step(r):
-            counts = {"rows": 1, "bytes": 1000} if r.rank else {"bytes": 1000, "rows": 1}
-            sums = {name: r.all_reduce(n, "sum") for name, n in counts.items()}
-            r.write({"rows": [sums["rows"]], "bytes": [sums["bytes"]]})
+            if r.rank:
+                rows, size = r.all_reduce(1, "sum"), r.all_reduce(1000, "sum")
+            else:
+                size, rows = r.all_reduce(1000, "sum"), r.all_reduce(1, "sum")
+            r.write({"rows": [rows], "bytes": [size]})
         """
     with contextlib.suppress(lockstep.Failed):
         assert run(program, workers=2).dataset().to_table().to_pylist() == [{"rows": 2, "bytes": 2000}] * 2
@@ -638,6 +697,26 @@ def test_a_round_is_run_again_if_an_object_was_replaced_and_restored_in_it(run):
             return r.number < 2
         """
     assert run(IN_A_BUCKET + step, workers=1).dataset().to_table()["v"].to_pylist() == [b"right"] * 2
+
+
+def test_an_object_with_no_etag_is_not_known_by_its_size_and_time_alone(run, start_s3, tmp_path_factory):
+    start_s3()
+    behind_its_back = tmp_path_factory.getbasetemp() / "s3current/test/in/v"
+    behind_its_back.parent.mkdir()
+    behind_its_back.write_text("right")
+    os.utime(behind_its_back, (1, 1))
+    step = """
+        def step(r):
+            if r.number == 2 and first(r, 0): pathlib.Path(r.args).write_text("wrong"), os.utime(r.args, (1, 1))
+            r.write({"v": [get("v")]})
+            return r.number < 2
+        """
+    with pytest.raises(lockstep.Failed, match="changed while the job ran"):
+        run(IN_A_BUCKET + step, workers=1, args=str(behind_its_back))
+    behind_its_back.write_text("right")
+    os.utime(behind_its_back, (1, 1))
+    result = run(IN_A_BUCKET + step, workers=1, args=str(behind_its_back))
+    assert result.dataset().to_table()["v"].to_pylist() == [b"right"] * 2
 
 
 def test_a_job_resumes_on_an_input_that_was_restored_between_its_runs(run, put_input):

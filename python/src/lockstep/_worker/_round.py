@@ -11,11 +11,11 @@ from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from lockstep._worker import _large_values, _ops, _state
+from lockstep._worker import _large_values, _loop_keys, _ops, _state
 from lockstep._worker._connection import Data, Part, Worker
 from lockstep._worker._ops import Op
 from lockstep._worker._turns import Turns
-from lockstep._worker._values import decode, encode, is_array, trailer, without_trailer
+from lockstep._worker._values import decode, encode, is_array, with_note, without_note
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -53,10 +53,11 @@ class Round:
 
     def broadcast(self, v: T | None, root: int = 0) -> T:
         """Returns root's value at every rank."""
-        part = encode(v) if self.rank == (root := self._checked(root)) else None
+        root, purpose = self._checked(root), _purpose("broadcast")
+        part = self._seal(v, purpose) if self.rank == root else None
         with self._turn() as worker:
             data = _large_values.broadcast(worker, root, part, self.memory)
-        value: T = decode(data)
+        value: T = self._open(data, purpose)
         return value
 
     def gather(self, v: T, root: int = 0) -> list[T] | None:
@@ -96,7 +97,7 @@ class Round:
 
     def reduce_scatter(self, values: Sequence[T], op: Op[T]) -> T:
         """Returns, at rank i, all ranks' values[i] combined as by reduce."""
-        combine, purpose = _ops.function(op), f"reduce_scatter with {_ops.describe(op)}\0{_ops.binding(op)}"
+        combine, purpose = _ops.function(op), _purpose("reduce_scatter", op)
         value: T = functools.reduce(combine, self._swap(values, purpose))
         return value
 
@@ -133,7 +134,7 @@ class Round:
         from lockstep._worker import _hashing, _key_check, _shuffle
 
         keys = [by] if isinstance(by, str) else list(by)
-        table, purpose = _shuffle.prepare(table, keys), f"shuffle by {json.dumps(keys)}"
+        table, purpose = _shuffle.prepare(table, keys), _purpose(f"shuffle by {json.dumps(keys)}")
         own = _shuffle.describe(table), _key_check.traits_of(table, keys, group) if self.ranks > 1 else ()
         with self._turn() as worker:
             hasher = _hashing.Hasher(worker)
@@ -211,18 +212,15 @@ class Round:
         return operator.index(rank)
 
     def _call(self, name: str, root: int = 0, values: Iterable[Any] = ()) -> list[Any]:
-        root, parts = self._checked(root), [encode(v) for v in values]
+        root, purpose = self._checked(root), _purpose(name)
+        parts = [self._seal(v, purpose) for v in values]
         with self._turn() as worker:
             reply = worker.call(name, root, parts)
         reply.parts.reverse()  # Each is let go as soon as it is decoded, since together they may fill the step's memory.
-        return [decode(reply.parts.pop()) for _ in range(len(reply.parts))]
+        return [self._open(reply.parts.pop(), purpose) for _ in range(len(reply.parts))]
 
     def _reduce(self, name: str, root: int, v: Any, op: Op[Any], combine: Op[Any] | None = None) -> list[Any]:
-        root, combine, purpose = (
-            self._checked(root),
-            _ops.function(combine or op),
-            f"{name} with {_ops.describe(op)}\0{_ops.binding(op)}",
-        )
+        root, combine, purpose = self._checked(root), _ops.function(combine or op), _purpose(name, op)
         with self._turn() as worker:
             return self._combine(worker, name, root, v, combine, purpose)
 
@@ -239,27 +237,32 @@ class Round:
             streams = self._exchange(worker, [(parts, True)])
             for stream in streams:
                 self._check(stream, purpose)
-        return [decode(without_trailer(stream)[0]) for stream in streams]
+        return [decode(without_note(stream)[0]) for stream in streams]
 
     def _seal(self, v: Any, purpose: str) -> Part:
-        """Encodes a value with the call that it is for. The workers compare collectives, but know no ops or keys.
-
-        The purpose of a reduction ends with a NUL and the binding of its op.
-        """
-        return [*encode(v), *trailer(f"{self.rank} {purpose}")]
+        """Encodes a value with the call that it is for. The workers compare collectives, but know no ops or keys."""
+        return with_note(encode(v), f"{self.rank} {purpose}")
 
     def _check(self, data: Data, purpose: str) -> None:
-        rank, _, theirs = without_trailer(data)[1].partition(" ")
-        (call, _, binding), (their_call, _, their_binding) = purpose.partition("\0"), theirs.partition("\0")
+        rank, _, theirs = without_note(data)[1].partition(" ")
+        if theirs == purpose:
+            return
+        (call, binding, key, *_), (their_call, their_binding, their_key, *_) = (f"{p}\0\0".split("\0") for p in (purpose, theirs))
         rule = "every rank must call the same collectives in the same order"
         if their_call != call:
             raise ValueError(f"rank {self.rank} called {call}, but rank {rank} called {their_call}: {rule}")
         if not self._order.add((rank, call), binding, their_binding):
             raise ValueError(f"ranks {self.rank} and {rank} called {call}, bound to the same values in different orders: {rule}")
+        variables = key.partition(" ")[0]
+        if variables == their_key.partition(" ")[0] and not self._order.add((rank, call, variables), key, their_key):
+            raise ValueError(
+                f"ranks {self.rank} and {rank} called {call} for the same values of `{variables}` in different orders, "
+                "which would mix their results: loop over the keys in sorted order, or give all values in one call"
+            )
 
     def _open(self, data: Data, purpose: str) -> Any:
         self._check(data, purpose)
-        return decode(without_trailer(data)[0])
+        return decode(without_note(data)[0])
 
     def _all_reduce_array(self, array: Any, layout: _Layout) -> Any:
         parts = [[array.ravel().view("u1").data], [layout.dtype.encode()], [layout.op.encode()]]
@@ -282,6 +285,12 @@ class Round:
         while not done:
             done = call([], True)
         return received
+
+
+def _purpose(call: str, op: Op[Any] | None = None) -> str:
+    """Returns what ranks compare of a call, between NULs: its name, the binding of its op, and the key of the loop around it."""
+    described, binding = (call, "") if op is None else (f"{call} with {_ops.describe(op)}", _ops.binding(op))
+    return f"{described}\0{binding}\0{_loop_keys.current()}"
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from typing import Any
 from lockstep._worker._connection import Data, Part
 
 # A value's last byte says what it is. What describes it comes last too, so that its buffers stay aligned.
-ARRAY, TABLE, PICKLE = b"A", b"T", b"P"
+ARRAY, TABLE, PICKLE, NOTED = b"A", b"T", b"P", b"N"
 ALIGNMENT = 16  # bytes, of the widest number
 USER_DEFINED = 2  # as `isbuiltin` of a dtype
 
@@ -75,6 +75,15 @@ def decode(data: Data | memoryview) -> Any:
         inner.append(body[:size])
         body = body[size + -size % ALIGNMENT :]
     return pickle.loads(body, buffers=inner)
+
+
+def with_note(value: Part, note: str) -> Part:
+    """It ends in a letter, as every encoded value does. The note's length could pass for the mark of a value in pieces."""
+    return [*value, *trailer(note), NOTED]
+
+
+def without_note(data: Data) -> tuple[memoryview, str]:
+    return without_trailer(memoryview(data)[:-1])
 
 
 def trailer(text: str) -> Part:
