@@ -58,6 +58,14 @@ func TestARangeWithAnOffsetThatIsAFloatGoesByFloats(t *testing.T) {
 	})
 }
 
+func TestRoundedPeersHaveTheirOwnFramesInWhateverOrderTheyCome(t *testing.T) {
+	withTables(t, map[string]string{"t": "SELECT i AS id, 9007199254740992 + i * 37 % 101 AS x FROM range(101) _(i)"}, func(j judge) {
+		for _, window := range []string{"x RANGE BETWEEN 1e0 PRECEDING AND 1 FOLLOWING", "x DESC RANGE BETWEEN 1 PRECEDING AND 4e0 FOLLOWING"} {
+			j.answersEach(t, twoRanks, "SELECT id, count(*) OVER w AS n, sum(id) OVER w AS ids FROM t WINDOW w AS (ORDER BY "+window+")")
+		}
+	})
+}
+
 func TestZonedTimesBCAreTruncatedAsInDuckDB(t *testing.T) {
 	withTables(t, map[string]string{
 		"t": "SELECT make_date(year, 6, 15)::TIMESTAMPTZ AS time FROM unnest([-1000, -999, -100, -99, -43, -10, -9, -8, 0, 1, 9, 10, 100, 2024]) _(year)",

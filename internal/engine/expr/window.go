@@ -62,6 +62,8 @@ type Bound struct {
 	Offset int64 `json:",omitempty"`
 	// For Values, the bound lies where Key, which has the window's order, reaches the current row's Limit. The two have one type.
 	Key, Limit *Expr `json:",omitempty"`
+	// SplitsPeers says that the Key is rounded and the Limit is not, so that peers may have different ones.
+	SplitsPeers bool `json:",omitempty"`
 }
 
 // A Unit is what a Bound goes by.
@@ -80,6 +82,21 @@ func (w *Window) SeesTies() bool {
 	return slices.ContainsFunc(w.Calls, func(c *WindowCall) bool {
 		return c.Op == RowNumber || c.Op == Ntile || c.Op == NthValue || c.Frame[0].Unit == Rows || c.Frame[1].Unit == Rows || c.Exclude != ""
 	})
+}
+
+// Ties returns the order among peers in rows of these fields, or nil if any will do. In it no frame's bound ever falls.
+func (w *Window) Ties(fields []*Expr) (keys []SortKey) {
+	for _, c := range w.Calls {
+		for _, b := range c.Frame {
+			if b.SplitsPeers {
+				keys = append(keys, SortKey{Value: b.Limit, Descending: w.Order[0].Descending})
+			}
+		}
+	}
+	if w.SeesTies() {
+		keys = append(keys, SortKey{Value: Whole(fields...)})
+	}
+	return keys
 }
 
 // Keys returns the Partition and the Order as one order.

@@ -94,10 +94,8 @@ func (c *cutter) joinAggregates(n *Node) {
 func (c *cutter) inSegments(n *Node) {
 	const toARank = 16 // one for each bucket
 	w, in := &n.Window.Window, n.Inputs[0]
-	size, keys, fields := c.size(in), w.Keys(), in.columns()
-	if w.SeesTies() {
-		keys = append(keys, plan.SortKey{Value: expr.Whole(fields...)})
-	}
+	size, fields := c.size(in), in.columns()
+	keys := append(w.Keys(), w.Ties(fields)...)
 	segments := max(toARank*float64(c.Ranks), plan.Footprint(size.Rows, size.Bytes())/(partitionRoom/2*c.Bytes))
 	mask := must(expr.Cast(must(expr.Number(strconv.FormatUint(math.MaxUint64<<(64-bits.Len(uint(segments)-1)), 10))), placeType))
 	segment := expr.Column(len(fields), placeType)

@@ -265,11 +265,12 @@ func (w windowed) byValue(offset *term, direction int) expr.Bound {
 	}
 	op := map[bool]expr.Op{true: expr.OpAdd, false: expr.OpSubtract}[direction > 0 != key.Descending]
 	limit := call(offset.at, op, value, distance)
-	if !key.Value.Type.Equal(w.ranged.Type) {
+	isRounded := !key.Value.Type.Equal(w.ranged.Type)
+	if isRounded {
 		value = key.Value
 	}
 	both := call(offset.at, expr.OpLess, value, limit).Args
-	return expr.Bound{Unit: expr.Values, Key: both[0], Limit: both[1]}
+	return expr.Bound{Unit: expr.Values, Key: both[0], Limit: both[1], SplitsPeers: isRounded && !limit.Type.Equal(value.Type)}
 }
 
 // firstOfEach is DISTINCT ON: of the rows with equal keys, the first in an order.

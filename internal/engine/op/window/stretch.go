@@ -47,8 +47,8 @@ func (s *stretch) prepare(w *expr.Window, in *columnar.Schema, fields []*expr.Ex
 	s.held = columnar.NewBatch(in)
 	s.partitions.order, errs[0] = expr.NewOrder(w.Keys()[:len(w.Partition)], in)
 	s.peers.order, errs[1] = expr.NewOrder(w.Order, in)
-	if w.SeesTies() {
-		s.ties, errs[2] = expr.NewOrder([]expr.SortKey{{Value: expr.Whole(fields...)}}, in)
+	if ties := w.Ties(fields); ties != nil {
+		s.ties, errs[2] = expr.NewOrder(ties, in)
 	}
 	return cmp.Or(errs[:]...)
 }
