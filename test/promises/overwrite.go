@@ -33,7 +33,10 @@ func (j *judge) checkOverwrite(l *storeTimeline, r Request) {
 		j.require(Publication, ok && !gone.After(r.Start), "%s of %s, while the earlier job's %s is there", r.Op, key, earlier)
 	}
 	switch {
-	case r.Op == "delete" && (key == successKey || j.isDecoy(key)):
+	case r.Op == "trial" && r.succeeded() && j.replaces(key): // The server has carried it out, unless the file had gone.
+		r.Start = r.End
+		requireGone(successKey)
+	case r.Op == "trial", r.Op == "delete" && (key == successKey || j.isDecoy(key)):
 		if j.require(Publication, j.log.firstCommit != nil, "%s is deleted by a job that has not committed", key) {
 			j.after(Publication, l, j.logKey(j.log.firstCommit.Number), r.Start, key+" is deleted")
 		}

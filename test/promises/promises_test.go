@@ -307,6 +307,42 @@ func TestAnOverwriteMustRemoveSuccessAndThenTheOldFiles(t *testing.T) {
 	}
 }
 
+func TestATrialMayOnlyAskAboutTheEarlierOutputOnceTheJobHasCommitted(t *testing.T) {
+	const old = "old.parquet"
+	for name, c := range map[string]struct {
+		trial        Request
+		early, sound bool
+	}{
+		"one that is refused":     {trial: Request{Op: "trial", Key: testPrefix + old, Status: 412}, sound: true},
+		"a batch":                 {trial: Request{Op: "trial-many", Body: deletion(old), Status: 200}, sound: true},
+		"a spare that is removed": {trial: Request{Op: "trial", Key: testPrefix + statePrefix + "spare-1", Status: 204}, sound: true},
+		"a file that is removed":  {trial: Request{Op: "trial", Key: testPrefix + old, Status: 204}},
+		"before the commit":       {trial: Request{Op: "trial", Key: testPrefix + old, Status: 412}, early: true},
+		"of an input":             {trial: Request{Op: "trial", Key: "in/a.parquet", Status: 412}},
+		"of the log":              {trial: Request{Op: "trial-many", Body: deletion(logKey(1)), Status: 200}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := sound(false)
+			add := func(r Request, next *Request, lead time.Duration) {
+				r.Start, r.End = next.Start.Add(-lead), next.Start.Add(-lead)
+				s.requests = append(s.requests, r)
+			}
+			if c.early {
+				add(c.trial, s.find("put", ""), 2)
+			} else {
+				add(c.trial, s.find("get", claimKey), 2)
+			}
+			add(Request{Op: "delete", Key: testPrefix + successKey, Status: 204}, s.find("get", claimKey), 1)
+			add(Request{Op: "delete", Key: testPrefix + old, Status: 204}, s.find("complete", ""), 1)
+			record := s.record()
+			record.Replaced = []string{old}
+			if err := judged(t, record).Err(); (err == nil) != c.sound {
+				t.Errorf("the verdict is %v", err)
+			}
+		})
+	}
+}
+
 func TestOnlyTheDecoyOfAReplacedFileMayBeDeletedBesideIt(t *testing.T) {
 	for key, want := range map[string]bool{
 		"day=1/part-00000-0001-0-0000000000000000-depth1.parquet": true,

@@ -59,10 +59,11 @@ func (j *judge) checkRequests() {
 	}
 }
 
-// oneKeyEach turns a request to delete many keys into one for each.
+// oneKeyEach turns a request to delete many keys, or a trial of that, into one for each.
 func (j *judge) oneKeyEach(requests []Request) (all []Request) {
 	for _, r := range requests {
-		if r.Op != "delete-many" {
+		op, isMany := strings.CutSuffix(r.Op, "-many")
+		if !isMany {
 			all = append(all, r)
 			continue
 		}
@@ -70,8 +71,11 @@ func (j *judge) oneKeyEach(requests []Request) (all []Request) {
 			Keys []string `xml:"Object>Key"`
 		}
 		j.require(LogOrder, xml.Unmarshal([]byte(r.Body), &doomed) == nil, "a request to delete cannot be read")
+		if op == "trial" {
+			r.Status = 0 // Its success does not say that anything was removed.
+		}
 		for _, key := range doomed.Keys {
-			r.Op, r.Key = "delete", key
+			r.Op, r.Key = op, key
 			all = append(all, r)
 		}
 	}
@@ -107,9 +111,11 @@ func (j *judge) after(rule Rule, l *storeTimeline, key string, t time.Time, what
 func (j *judge) checkRequest(l *storeTimeline, r Request) {
 	key, ours := strings.CutPrefix(r.Key, j.Prefix)
 	switch {
-	case r.Op == "get" || r.Op == "head" || r.Op == "trial" || strings.HasPrefix(r.Op, "list"):
+	case r.Op == "get" || r.Op == "head" || strings.HasPrefix(r.Op, "list"):
 	case !ours:
 		j.require(Publication, false, "%s of %s, which is outside the output location", r.Op, r.Key)
+	case r.Op == "trial":
+		j.require(Publication, j.replaces(key) || j.isDecoy(key) || strings.HasPrefix(key, j.statePrefix+"spare-"), "a removal of %s is tried", key)
 	case r.Op == "delete":
 		j.require(LogOrder, !strings.HasPrefix(key, j.logPrefix), "the log entry %s is deleted", key)
 		j.require(Fence, !strings.HasPrefix(key, claimPrefix), "the claim %s is deleted", key)

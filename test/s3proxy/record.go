@@ -12,7 +12,7 @@ import (
 type Record struct {
 	Start time.Time `json:"start"` // when it reached the proxy
 	End   time.Time `json:"end"`   // when the server had answered, or the proxy in its place
-	// Op is get, head, list, put, delete, delete-many, trial, begin, part, complete,
+	// Op is get, head, list, put, delete, delete-many, trial, trial-many, begin, part, complete,
 	// abort, list-uploads or list-parts.
 	Op          string `json:"op"`
 	Bucket      string `json:"bucket"`
@@ -59,9 +59,10 @@ func describe(req *http.Request, body []byte) Record {
 		r.Op, r.Key = "list", query.Get("prefix")
 	case query.Has("uploads"):
 		r.Op = "begin"
-	case query.Has("delete") && strings.Count(string(body), "<Object>") == strings.Count(string(body), noVersion),
-		r.Op == "delete" && req.Header.Get("If-Match") == noETag:
+	case r.Op == "delete" && req.Header.Get("If-Match") == noETag:
 		r.Op = "trial"
+	case query.Has("delete") && strings.Count(string(body), "<Key>") == strings.Count(string(body), noVersion):
+		r.Op, r.Body = "trial-many", string(body)
 	case query.Has("delete"):
 		r.Op, r.Body = "delete-many", string(body)
 	case req.Header.Get("X-Amz-Copy-Source") != "":
@@ -74,5 +75,5 @@ func describe(req *http.Request, body []byte) Record {
 	return r
 }
 
-// No object has this version or this ETag. A delete that names one for each key removes nothing, and only tries the bucket's policy.
+// No object has this version or this ETag. A delete that names one for each key should remove nothing, and only tries the bucket's policy.
 const noVersion, noETag = "<VersionId>00000000-0000-4000-8000-000000000001</VersionId>", `"00000000000000000000000000000000"`
