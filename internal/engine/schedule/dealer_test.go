@@ -110,9 +110,9 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 		}
 		r := w.newRun(w.plan()).finish()
 		r.take()
-		var relieved plan.Ranges // those that get nothing, or clearly less than the most
+		var relieved plan.Ranges // those that get nothing, or no more than their links are worth
 		for rank, portion := range w.portions {
-			if w.spared.Has(rank) || 2*int(portion) < int(slices.Max(w.portions)) {
+			if w.spared.Has(rank) || c.times*int(portion) < int(slices.Max(w.portions)) {
 				relieved.Add(rank)
 			} else if portion != slices.Max(w.portions) {
 				t.Errorf("%s: the portions are %v", name, w.portions)
@@ -239,7 +239,9 @@ func TestARoundEndsByTheClockAndLosesNoSealedRow(t *testing.T) {
 	for _, life := range []time.Duration{0, 40 * time.Second} {
 		w := evenWorld(t, false)
 		w.tables[skew.Build], w.ranks, w.morsels, w.cost, w.life = nil, 2, 30, 5*time.Second, life
-		w.script = func(r *run) { r.dealer.Timeout = LongestRound } // so that it may not run on
+		if life == 0 {
+			w.script = func(r *run) { r.dealer.Timeout = LongestRound } // so that it may not run on
+		}
 		r := w.newRun(w.plan()).finish()
 		r.take()
 		limit := RoundTime + 2*w.cost
@@ -358,6 +360,20 @@ func TestARoundEndsAlthoughTwoDealersHaveDealtAsTheyBegan(t *testing.T) {
 				once(second, (*run).takeOver)(r)
 			}
 			w.finish(9)
+		}
+	}
+}
+
+func TestAPassWhoseFillsAreNotSavedEndsOnceHalfHaveDiedHoweverShortItIs(t *testing.T) {
+	w := evenWorld(t, true)
+	w.ranks = 400
+	w.plan()
+	d, present := NewDealer(w.p, Terms{}), slices.Repeat([]Presence{{Worker: 1}}, w.ranks)
+	d.Deal(0, present)
+	for death := range w.ranks / 2 {
+		present[death].Worker++
+		if d.Deal(time.Duration(1+death)*time.Second, present); d.buckets.savesFills || d.stops != (1+death == w.ranks/2) {
+			t.Fatalf("after %d deaths the round has ended: %v, and saves its fills: %v", 1+death, d.stops, d.buckets.savesFills)
 		}
 	}
 }
