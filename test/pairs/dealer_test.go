@@ -76,11 +76,13 @@ func (d *wayward) Sealed(now time.Duration, s lockstep.Seal) (err error) {
 
 func (d *wayward) Deal(now time.Duration, ranks []lockstep.RankState) []lockstep.Order {
 	for rank := range ranks {
-		if ranks[rank].Rate = 1e9; d.slow>>rank&1 == 1 && len(d.seals) >= d.slowAfter {
+		switch halvings := d.slow >> (32 + 2*rank%30) & 3; {
+		case len(d.seals) >= d.slowAfter && d.slow>>rank&1 == 1:
 			ranks[rank].Rate, ranks[rank].Busy = 1, true
-		}
-		if d.slow>>63 == 1 && len(d.seals) >= d.slowAfter { // They are all slow, and so far apart that each is worth another portion.
-			ranks[rank].Rate, ranks[rank].Busy = 8>>(d.slow>>(2*rank%62)&3), d.slow>>(2*rank%62)&3 > 0
+		case len(d.seals) >= d.slowAfter && d.slow>>63 == 1: // The others are slow too, and so far apart that each is worth another portion.
+			ranks[rank].Rate, ranks[rank].Busy = 1024>>halvings, halvings > 0
+		default:
+			ranks[rank].Rate = 1e9
 		}
 	}
 	orders := d.Dealer.Deal(d.clock(now), ranks)
