@@ -196,6 +196,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [empty-table-replanned](empty-table-replanned.md): A join against an empty table crashed every worker once its round was planned again.
 - [emptyings-use-up-an-inventory](emptyings-use-up-an-inventory.md): On MinIO and versitygw, repeated emptyings can leave an empty location refused.
 - [encode_loses_fields](encode_loses_fields.md): Encode dropped exported fields without a word.
+- [enum-in-a-list-loses-its-order-in-a-program](enum-in-a-list-loses-its-order-in-a-program.md): A program that copied a Polars table wrote a list of enums as plain categories, and a shuffle gave a list of ordered categories another order.
 - [enum-of-an-older-polars-file-is-compared-as-text](enum-of-an-older-polars-file-is-compared-as-text.md): `e > 'low'` lacked `high`, in a file of Polars 1.16 or earlier.
 - [enum-of-an-output-has-another-order-in-polars-before-1-32](enum-of-an-output-has-another-order-in-polars-before-1-32.md): Polars before 1.32 silently sorted an enum that had passed through a job by the order in which its values first came, or raised.
 - [env-file-settings-are-dropped](env-file-settings-are-dropped.md): A filter in an `--env-file` was dropped without a word, and the unfiltered join committed, if its variable was exported but empty, or its file was named by another.
@@ -723,6 +724,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [sealed-file-needs-its-room-twice](sealed-file-needs-its-room-twice.md): In a directory with room for 1.2 outputs, one worker's death made publishing fail for good, after `--overwrite` had removed the earlier output.
 - [seaweedfs-behind-a-proxy-loses-a-committed-file](seaweedfs-behind-a-proxy-loses-a-committed-file.md): Behind a proxy that replaces the `Server` header, a job passed its recheck, and its file was unreadable after the store's next vacuum.
 - [seaweedfs-lost-files-at-a-vacuum](seaweedfs-lost-files-at-a-vacuum.md): Committed files on SeaweedFS became unreadable when it vacuumed, since a hedged completion had deleted their chunks.
+- [seaweedfs-stores-a-part-that-it-has-failed](seaweedfs-stores-a-part-that-it-has-failed.md): A part was sent again after SeaweedFS's own 503, or its 500 behind a proxy, and the file could then be completed from the first copy, whose bytes the server had deleted.
 - [second-caller-of-a-txn-is-refused](second-caller-of-a-txn-is-refused.md): Of two callers that began one txn at once from different inputs, one was refused, though the same call then succeeded.
 - [second-ctrl-c-lets-the-standby-finish](second-ctrl-c-lets-the-standby-finish.md): A second Ctrl-C let a standby finish the job that the first had stopped.
 - [second-filter-drops-the-first](second-filter-drops-the-first.md): A second `--left-where` silently replaced the first.
