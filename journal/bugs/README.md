@@ -701,6 +701,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rollback-at-a-write-leaves-a-gap-in-the-log](rollback-at-a-write-leaves-a-gap-in-the-log.md): A store that went back to an earlier state between a coordinator's check of the log and its next write got the next command refused.
 - [rollback-missing-from-the-events](rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.
+- [rounded-peers-share-a-frame-by-luck](rounded-peers-share-a-frame-by-luck.md): `ORDER BY x RANGE BETWEEN 1e0 PRECEDING AND 1 FOLLOWING` counted a row too many on integers beyond 2^53, but only in some runs.
 - [rounds-that-are-mostly-loading](rounds-that-are-mostly-loading.md): Rounds that were nearly all loading grew by only 18% each, and each cost another load.
 - [rounds-that-write-groups-amid-deaths-count-as-no-progress](rounds-that-write-groups-amid-deaths-count-as-no-progress.md): A query that saved output rows in every round, and lost a worker in each, failed at its `--round-timeout` as one that gets no work done.
 - [rounds_shrink_for_ever](rounds_shrink_for_ever.md): Rounds shrank to one row a rank, and the job neither finished nor failed.
