@@ -8,9 +8,8 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/metrics"
 	"runtime/pprof"
-	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 	"weak"
@@ -21,8 +20,6 @@ const Grace = 10 * time.Second
 
 // The pause between two looks doubles, since each may take a collection.
 const firstPause, longestPause = time.Millisecond, time.Second
-
-const labelKey = "lockstep-step"
 
 var steps atomic.Int64
 
@@ -39,11 +36,11 @@ type Step struct {
 // Begin marks the calling goroutine as a step's, and all that it starts. It returns the step's context. round is what the step makes its results with.
 func Begin[T any](ctx context.Context, round *T) (context.Context, *Step) {
 	held := weak.Make(round)
-	s := &Step{label: strconv.FormatInt(steps.Add(1), 10), before: created(), isHeld: func() bool {
+	s := &Step{label: fmt.Sprintf("step-%d-of-lockstep", steps.Add(1)), before: created(), isHeld: func() bool {
 		runtime.GC()
 		return held.Value() != nil
 	}}
-	s.ctx, s.cancel = context.WithCancel(pprof.WithLabels(ctx, pprof.Labels(labelKey, s.label)))
+	s.ctx, s.cancel = context.WithCancel(pprof.WithLabels(ctx, pprof.Labels("lockstep", s.label)))
 	pprof.SetGoroutineLabels(s.ctx)
 	return s.ctx, s
 }
@@ -51,43 +48,47 @@ func Begin[T any](ctx context.Context, round *T) (context.Context, *Step) {
 // Disown takes the mark off the calling goroutine, which may outlast the step, as a handler's does.
 func Disown() { pprof.SetGoroutineLabels(context.Background()) }
 
-// An Error names a function that a step has left running.
-type Error struct{ Function string }
-
-func (e Error) Error() string {
-	return fmt.Sprintf("its step has returned, but %s still runs and could use the Round, and what it made would be lost: have the step wait for its goroutines", e.Function)
-}
-
-// Await follows the step. It returns once the step's goroutines have ended or nothing holds its round, or else an Error after grace.
+// Await follows the step. It returns once none of the step's goroutines will go on by itself, or nothing holds its round.
+// It fails if they are at work for all of grace. What still sleeps after grace is taken for a periodic chore.
 //
-// Goroutines that are all idle may wait for the step's context, so it ends then. Not before: one that is at work might
-// give up without a word. And not if the step serves, since its handler may need them until the round ends. They are then let be.
+// Goroutines that only wait or sleep may do so until the step's context ends, and then make a result, so it ends now. Not before:
+// one that is at work might give up without a word. And not if the step serves, since its handler may need them until the round ends.
 func (s *Step) Await(ctx context.Context, serves bool, grace time.Duration) error {
-	if created() == s.before { // The quickest rounds start none, and a profile would double their time.
+	if created() == s.before { // The quickest rounds start none, and a look would double their time.
 		return nil
 	}
+	var rested time.Duration
 	// Only pauses count as waiting, so that a worker which was frozen does not act on its first look.
-	waited, wereIdle := time.Duration(0), false
-	for pause := firstPause; ; waited, pause = waited+pause, min(2*pause, longestPause) {
-		left := goroutinesOf(s.label)
-		areIdle := !slices.ContainsFunc(left, func(g goroutine) bool { return !g.isIdle })
-		staysIdle := areIdle && wereIdle // One that has just been woken still looks idle.
+	for waited, pause := time.Duration(0), firstPause; ; waited, pause = waited+pause, min(2*pause, longestPause) {
+		left := busiest(s.label)
+		if left.activity != working {
+			rested = waited
+		}
 		switch {
-		case len(left) == 0, staysIdle && serves:
+		case left.activity == none:
+			return nil
+		case left.activity != working && !serves && s.ctx.Err() == nil:
+			s.cancel()
+		case left.activity == waiting: // as for a stopped ticker, or in a pool whose channel stays open
 			return nil
 		case waited == 0: // Most are about to end, and need no collection.
-		case staysIdle && s.ctx.Err() == nil:
-			s.cancel()
-		case !s.isHeld():
+		case !s.isHeld(), rested > grace:
 			return nil
-		case waited > grace:
-			return Error{left[0].function}
+		case waited > rested+grace:
+			return fmt.Errorf("its step has returned, but %s still runs, and what it made with the Round would be lost: "+
+				"have the step wait for its goroutines, and start in main those that are to outlast it", left.function)
 		}
-		wereIdle = areIdle
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(pause):
 		}
 	}
+}
+
+// created returns how many goroutines the process has ever started.
+func created() uint64 {
+	sample := []metrics.Sample{{Name: "/sched/goroutines-created:goroutines"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }

@@ -2,8 +2,8 @@ package leftover_test
 
 import (
 	"context"
-	"errors"
 	"io"
+	"net"
 	"runtime"
 	"strings"
 	"sync"
@@ -31,6 +31,8 @@ func stepped(ctx context.Context, step func(context.Context, *round)) *leftover.
 }
 
 func TestAGoroutineThatKeepsTheRoundIsNamedHoweverItWasStarted(t *testing.T) {
+	reader, writer := io.Pipe()
+	defer writer.Close()
 	for name, start := range map[string]func(func()){
 		"go":        func(f func()) { go f() },
 		"WaitGroup": new(sync.WaitGroup).Go,
@@ -41,11 +43,11 @@ func TestAGoroutineThatKeepsTheRoundIsNamedHoweverItWasStarted(t *testing.T) {
 	} {
 		s := stepped(t.Context(), func(_ context.Context, r *round) {
 			start(func() {
-				<-t.Context().Done()
-				r.rows.Add(1)
+				n, _ := io.Copy(io.Discard, reader)
+				r.rows.Add(n)
 			})
 		})
-		if err := s.Await(t.Context(), false, 20*time.Millisecond); !errors.As(err, new(leftover.Error)) {
+		if err := s.Await(t.Context(), false, 20*time.Millisecond); err == nil {
 			t.Errorf("%s: the wait has ended with %v", name, err)
 		}
 	}
@@ -72,9 +74,41 @@ func TestAGoroutineAtWorkIsNotCancelled(t *testing.T) {
 	}
 }
 
+// The runtime often stops them just as one has woken the other and waits for it.
+func TestAPipelineIsNotTakenToWait(t *testing.T) {
+	for try := range 10 {
+		ctx, cancel := context.WithCancel(t.Context())
+		var steps context.Context
+		s := stepped(ctx, func(ctx context.Context, r *round) {
+			steps = ctx
+			rows := make(chan int64)
+			go func() {
+				for ctx.Err() == nil {
+					rows <- 1
+				}
+				close(rows)
+			}()
+			go func() {
+				for n := range rows {
+					r.rows.Add(n)
+				}
+			}()
+		})
+		if err := s.Await(ctx, false, 20*time.Millisecond); err == nil || steps.Err() != nil {
+			t.Errorf("in try %d the wait has ended with %v, and the step's context with %v", try, err, steps.Err())
+		}
+		cancel()
+	}
+}
+
 func TestGoroutinesThatCanMakeNoResultDoNotFailAStep(t *testing.T) {
 	reader, writer := io.Pipe()
 	defer writer.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
 	var kept *round
 	for name, step := range map[string]func(context.Context, *round){
 		"none, and the round is kept": func(_ context.Context, r *round) { kept = r; awaitOne() },
@@ -90,13 +124,17 @@ func TestGoroutinesThatCanMakeNoResultDoNotFailAStep(t *testing.T) {
 		"a handler's": func(_ context.Context, r *round) {
 			go func() {
 				leftover.Disown()
-				<-t.Context().Done()
-				r.rows.Add(1)
+				n, _ := io.Copy(io.Discard, reader)
+				r.rows.Add(n)
 			}()
+		},
+		"a server's, and the round is kept": func(_ context.Context, r *round) {
+			kept = r
+			go func() { _, _ = listener.Accept() }()
 		},
 		"a library's, and the round is kept": func(_ context.Context, r *round) {
 			kept = r
-			context.AfterFunc(cancelled(), blockInALibrary(t))
+			go io.Copy(io.Discard, reader) //nolint:errcheck // A function around it would be the program's.
 		},
 	} {
 		if err := stepped(t.Context(), step).Await(t.Context(), false, time.Minute); err != nil {
@@ -106,18 +144,22 @@ func TestGoroutinesThatCanMakeNoResultDoNotFailAStep(t *testing.T) {
 	runtime.KeepAlive(kept)
 }
 
-func cancelled() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	return ctx
-}
-
-// blockInALibrary returns a function of package sync that returns when the test ends.
-func blockInALibrary(t *testing.T) func() {
-	var group sync.WaitGroup
-	group.Add(1)
-	t.Cleanup(group.Done)
-	return group.Wait
+func TestAPeriodicChoreDoesNotFailAStepWhoseRoundIsKept(t *testing.T) {
+	for _, serves := range []bool{false, true} {
+		var kept *round
+		s := stepped(t.Context(), func(_ context.Context, r *round) {
+			kept = r
+			go func() {
+				for t.Context().Err() == nil {
+					time.Sleep(time.Second)
+				}
+			}()
+		})
+		if err := s.Await(t.Context(), serves, time.Second); err != nil {
+			t.Error(err)
+		}
+		runtime.KeepAlive(kept)
+	}
 }
 
 func awaitOne() {

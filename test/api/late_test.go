@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -128,6 +129,48 @@ func TestAGoroutinesFileFailsTheJobHoweverLateItComes(t *testing.T) {
 	}
 }
 
+func TestHarmlessGoroutinesThatKeepTheRoundDoNotFailTheJob(t *testing.T) {
+	for name, step := range map[string]lockstep.Step{
+		"a stopped ticker's": func(_ context.Context, r *lockstep.Round) error {
+			ticker := time.NewTicker(time.Second)
+			defer ticker.Stop()
+			go func() {
+				for range ticker.C {
+					r.Advance(1)
+				}
+			}()
+			return nil
+		},
+		"a pool whose channel stays open": func(_ context.Context, r *lockstep.Round) error {
+			tasks, done := make(chan []byte), make(chan struct{})
+			go func() {
+				for task := range tasks {
+					r.Save("task", task)
+					done <- struct{}{}
+				}
+			}()
+			tasks <- []byte("1")
+			<-done
+			return nil
+		},
+		"one that polls the context": func(ctx context.Context, r *lockstep.Round) error {
+			go func() {
+				for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+					r.Advance(1)
+				}
+			}()
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if _, err := locksteptest.Run(t, calling(2, step), locksteptest.Options{Ranks: 2}).Wait(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 // Ranks 0 to 2 have finished when rank 3 calls.
 func TestAHandlerStillHasItsStepsGoroutine(t *testing.T) {
 	_, err := locksteptest.Run(t, calling(2, func(ctx context.Context, r *lockstep.Round) error {
@@ -162,11 +205,7 @@ func TestAGoroutineThatAHandlerMayKeepAtWorkDoesNotFailTheJob(t *testing.T) {
 	_, err := locksteptest.Run(t, calling(1, func(ctx context.Context, r *lockstep.Round) (err error) {
 		serveSigned(r)
 		if r.Rank() == 0 {
-			go func() {
-				for ctx.Err() == nil {
-					time.Sleep(time.Millisecond)
-				}
-			}()
+			go readFor(t)
 		}
 		for r.Rank() == 3 && r.Unfinished() != 1 && err == nil {
 			time.Sleep(10 * time.Millisecond)
@@ -176,6 +215,26 @@ func TestAGoroutineThatAHandlerMayKeepAtWorkDoesNotFailTheJob(t *testing.T) {
 	}), locksteptest.Options{Ranks: 4}).Wait()
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+// readFor seems to be at work until the test ends.
+func readFor(t *testing.T) {
+	reader, writer := io.Pipe()
+	context.AfterFunc(t.Context(), func() { _ = writer.Close() })
+	_, _ = io.Copy(io.Discard, reader)
+}
+
+// The job should succeed. This known issue is expected to show.
+func TestGapAGoroutineThatNeverEndsFailsTheJobThoughItMakesNoResult(t *testing.T) {
+	t.Parallel()
+	_, err := locksteptest.Run(t, calling(1, func(_ context.Context, r *lockstep.Round) error {
+		*lockstep.Cached[*lockstep.Round](r) = r
+		go readFor(t)
+		return nil
+	}), locksteptest.Options{Ranks: 1}).Wait()
+	if err == nil || !strings.Contains(err.Error(), "readFor still runs") {
+		t.Errorf("if this gap has closed, take it off the known issues: %v", err)
 	}
 }
 
