@@ -31,7 +31,7 @@ func CheckParts(ctx context.Context, s Store, key string) error {
 
 // A Trier is a store that can ask its policy about a removal without making it, as a bucket can.
 type Trier interface {
-	// TryRemoving fails if the removal of one of the keys would be denied, and returns nil if it cannot tell. To learn whether it
+	// TryRemoving fails if the removal of one of the keys would be denied, or would not free it for Create, and returns nil if it cannot tell. To learn whether it
 	// can, it first tries keys that are known to be allowed, and objects that it makes under the prefix spares. Those may stay.
 	TryRemoving(ctx context.Context, spares string, allowed, keys []string) error
 }

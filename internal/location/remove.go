@@ -2,7 +2,9 @@ package location
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -125,8 +127,11 @@ func (o *Owner) checkPolicyAllows(ctx context.Context, files []store.Object) err
 	if bucket, canTry := s.(store.Trier); canTry && err == nil {
 		err = bucket.TryRemoving(ctx, joblog.StatePrefix(o.Job)+"spare-", allowed, keys)
 	}
+	if errors.Is(err, fs.ErrPermission) {
+		err = fmt.Errorf("it needs s3:DeleteObject, and no lock on a file: %w", err)
+	}
 	if err != nil {
-		return fmt.Errorf("the earlier output was left whole, since a trial of its removal has failed, which needs s3:DeleteObject: %w", err)
+		return fmt.Errorf("the earlier output was left whole, since a trial of its removal has failed: %w", err)
 	}
 	return nil
 }

@@ -30,11 +30,16 @@ So each server has one that asks the policy and removes nothing. The job makes a
 The last form has no such answer, so it is also kept to servers that we have run. With a user who may not delete one file, `--overwrite` left neither output on both servers. It now leaves the earlier one whole, and the same command finishes once the policy allows it.
 A first version used the object of the test for create-once as its spare. Another process could have made that again between the delete and the look, and the trial would then have removed real files. Amazon documents the first form, and we have not run it there.
 
-This costs an overwrite on S3 a request for each earlier file, all at once, after four in turn. On MinIO it is one for each 100, after six.
+This costs an overwrite on S3 a request for each earlier file, all at once, after four in turn and before one more. On MinIO it is one for each 100, after six.
 
-**What is left.** A lock on a file, a policy that changes during the swap, and a server that takes neither trial, such as MinIO behind a proxy that replaces `Server`. No request asks whether a delete would be carried out, and a delete cannot be undone.
+**MinIO behind a proxy** that replaces `Server`, as it is usually run, got no trial, and lost two of three earlier files. It is now known by the ids of the job's uploads, which are checked just before. The earlier output then stayed whole.
+
+**Locks.** We had listed them as open, and then ran a legal hold and a retention on one file. On MinIO the overwrite succeeds, since a delete only adds a marker. On versitygw the trial is denied, and the earlier output stays whole.
+That run also showed [a bug in buckets with versions](overwrite-in-a-versioned-bucket-leaves-no-success.md).
+
+**What is left.** A policy that changes during the swap, and a server that takes neither trial. No request asks whether a delete would be carried out, and a delete cannot be undone.
 The new files are all there by then, and the same command finishes the swap once it may. `TestGapARemovalThatNoTrialShowsToBeDeniedLeavesAnOverwriteHalfDone` shows it.
 
 **Cost.** In a directory, three operations for each folder, and three looks for each file.
 
-**Tests.** `TestAProtectedFolderFailsAnOverwriteBeforeAnythingHasGone` and `TestABucketThatProtectsASingleFileKeepsTheEarlierOutput` in `internal/location`, `TestATrialFindsAProtectedFileAndRemovesNone` in `store`, and `TestATrialOfARemovalRemovesNothing` in `test/conformance`.
+**Tests.** `TestAProtectedFolderFailsAnOverwriteBeforeAnythingHasGone` and `TestABucketThatProtectsASingleFileKeepsTheEarlierOutput` in `internal/location`, `TestATrialFindsAProtectedFileAndRemovesNone` and `TestMinIOIsKnownForTrialsByAnUploadThatWasChecked` in `store`, and `TestATrialOfARemovalRemovesNothing` in `test/conformance`.

@@ -51,7 +51,7 @@ type Bucket struct {
 	givenUp         sync.Map        // when a try at completing an upload last ended without its answer, by id
 
 	isAmazons   bool                // which checks its disks, so that what is published needs no recheck
-	isTried     atomic.Bool         // see the function
+	isTried     atomic.Bool         // see the function, and isMinIOs
 	published   sync.Map            // has the ids of the uploads that Publish was given before a listing
 	readingBack *semaphore.Weighted // of bytes
 	scratchMu   sync.Mutex

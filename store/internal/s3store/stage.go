@@ -224,6 +224,9 @@ func (b *Bucket) resume(s contract.Staged) (*multipart, error) {
 		return nil, fmt.Errorf("publishing %s: %q is not an upload to S3: %w", b.URL(s.Key), s.Handle, backend.ErrStagedGone)
 	}
 	m := &multipart{bucket: b, key: s.Key, id: s.ID(), mark: fields[1]}
+	if isMinIOs(m.id) {
+		b.isTried.Store(true)
+	}
 	m.hasLatePart.Store(hasLatePart || s.Open)
 	for i := 2; i < len(fields); i += 2 {
 		m.parts = append(m.parts, types.CompletedPart{PartNumber: new(int32(i / 2)), ETag: new(`"` + fields[i] + `"`), ChecksumCRC32: &fields[i+1]})

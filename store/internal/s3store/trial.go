@@ -1,6 +1,7 @@
 package s3store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/watchdog"
+	"lockstep/store/contract"
 	"lockstep/store/internal/request"
 )
 
@@ -36,9 +38,22 @@ func (b *Bucket) TryRemoving(ctx context.Context, spares string, allowed, keys [
 		trials = append(trials, trial{keysPerDelete, b.removeNoVersion, nil})
 	}
 	for _, t := range trials {
-		if b.takes(ctx, t, spares+rand.Text(), allowed) {
-			return b.denial(ctx, t, keys)
+		if spare := spares + rand.Text(); b.takes(ctx, t, spare, allowed) {
+			return cmp.Or(b.denial(ctx, t, keys), b.checkKeyIsFreed(ctx, spare))
 		}
+	}
+	return nil
+}
+
+// checkKeyIsFreed fails in a bucket with versions if the server takes a delete marker for an object, as versitygw 1.8.0 does.
+func (b *Bucket) checkKeyIsFreed(ctx context.Context, spare string) error {
+	probing, cancel := context.WithTimeout(request.WithPatience(ctx, 0), probeTimeout)
+	defer cancel()
+	head, err := b.head(probing, spare)
+	isRemoved := err == nil && head.VersionId != nil && b.Remove(probing, []string{spare}) == nil
+	// Create looks for the object that it was refused for.
+	if isRemoved && errors.Is(b.Create(probing, spare, []byte("spare\n")), contract.ErrNotFound) {
+		return errors.New("this server cannot create a deleted key again in a bucket with versions: write to a new location, or to a bucket without them")
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package s3store
 
 import (
+	"encoding/base64"
 	"encoding/xml"
 	"errors"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"lockstep/store/contract"
 )
 
 // A guardedStore has a policy. It may carry out a removal whose condition cannot hold, or one of a version that does not exist.
@@ -67,6 +70,37 @@ func TestATrialFindsAProtectedFileAndRemovesNone(t *testing.T) {
 			err := b.TryRemoving(t.Context(), "spare", []string{"decoy"}, []string{"a", "b"})
 			if _, isGone := c.server.removed.Load("a"); isGone || errors.Is(err, fs.ErrPermission) != c.isFound || (err != nil) != c.isFound {
 				t.Errorf("%s: a file is gone: %t, and it has ended with %v", name, isGone, err)
+			}
+		})
+	}
+}
+
+func TestMinIOIsKnownForTrialsByAnUploadThatWasChecked(t *testing.T) {
+	minIOs := base64.RawURLEncoding.EncodeToString([]byte(uuid + "." + uuid + "x1700000000000000000"))
+	for id, isFound := range map[string]bool{minIOs: true, uuid: false} {
+		scripted(t, (&guardedStore{denied: []string{"b"}, ignoresETag: true}).answer, func(t *testing.T, b *Bucket) {
+			_ = b.CheckStaged(t.Context(), contract.Staged{Key: "new", Handle: id + " mark etag sum"})
+			if err := b.TryRemoving(t.Context(), "spare", []string{"decoy"}, []string{"a", "b"}); errors.Is(err, fs.ErrPermission) != isFound {
+				t.Errorf("after the upload %s, it has ended with %v", id, err)
+			}
+		})
+	}
+}
+
+func TestATrialFindsAServerThatTakesADeleteMarkerForAnObject(t *testing.T) {
+	for _, countsMarkers := range []bool{false, true} {
+		server := &guardedStore{ignoresVersion: true}
+		scripted(t, func(r *http.Request) (*http.Response, error) {
+			if _, isGone := server.removed.Load(path.Base(r.URL.Path)); isGone && countsMarkers && r.Method == http.MethodPut {
+				return errorOf(http.StatusPreconditionFailed, "PreconditionFailed")
+			}
+			reply, err := server.answer(r)
+			reply.Header.Set("X-Amz-Version-Id", "1")
+			return reply, err
+		}, func(t *testing.T, b *Bucket) {
+			err := b.TryRemoving(t.Context(), "spare", []string{"decoy"}, []string{"a"})
+			if _, isGone := server.removed.Load("a"); isGone || (err != nil) != countsMarkers {
+				t.Errorf("markers count: %t, a file is gone: %t, and it has ended with %v", countsMarkers, isGone, err)
 			}
 		})
 	}
