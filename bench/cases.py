@@ -6,6 +6,8 @@ import fnmatch
 import math
 
 import dying
+import nights
+import uneven
 import wide
 from bench import NONE, STORE, Data
 from files import DAYS, FLAT, many_files
@@ -121,7 +123,9 @@ ALL = {
     "lives": Case("20M x 3M rows with wide, nested build rows on 32 workers at 8 Mbit/s: lives of 60 s, and a bad store too",
                   short_lives(32), repeats=1, light=True, timeout=1500),
     "dying": Case("joins drawn from seeds, each without deaths and with them: steady, in bursts, of old age, or a machine at once",
-                  {str(seed): dying.side(seed) for seed in range(100, 124)}, repeats=1, table=dying.ratios, light=True),
+                  nights.sides(dying.NIGHTS), repeats=1, table=nights.ratios(dying.NIGHTS), light=True),
+    "uneven": Case("the same with links that differ up to 16 times, against even ones of the same sum",
+                   nights.sides(uneven.NIGHTS), repeats=1, table=nights.ratios(uneven.NIGHTS), light=True),
     "lives-groups": Case("the same with row groups that take most of a life to read", short_lives(32, group_rows=122_880), repeats=1, light=True, timeout=1500),
     "lives-small": Case("the same on 8 workers, with a third of the rows for each, of the life and of the stall", short_lives(8, 1 / 3)),
     "wide": Case("10 to 500 columns as common writers make them, on 4 workers of 256 MiB to 8 GiB, against small row groups", wide.SIDES, repeats=1),
