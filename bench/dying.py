@@ -29,10 +29,10 @@ class Dying(Night):
         fault = {"on": {"event": "began"}, "at": f"{self.first * clean:.2f}s", "do": self.death, "count": math.ceil(self.burst * self.workers) or 1}
         if self.kind in (STEADY, BURSTS):
             fault |= {"every": f"{self.life * clean * fault['count'] / self.workers:.2f}s", "times": 1000}
-        return [] if self.kind == LIVES else [fault]
+        return [] if self.kind == LIVES or not clean else [fault]
 
     def flags(self, clean: float) -> list[str]:
-        return ["--lifetime", f"{self.life * clean:.1f}s"] if self.kind == LIVES else []
+        return ["--lifetime", f"{self.life * clean:.1f}s"] if self.kind == LIVES and clean else []
 
 
 def draw(seed: int) -> Dying:

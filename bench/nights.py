@@ -55,10 +55,10 @@ class Night(abc.ABC):
 
     @abc.abstractmethod
     def faults(self, clean: float) -> list[dict]:
-        """The strain, if a clean run takes so many seconds."""
+        """The strain, if a clean run takes so many seconds. Zero is for that run."""
 
     def flags(self, clean: float) -> list[str]:
-        """Those that go with the faults. They override the clean run's."""
+        """Those that go with the faults. They override the night's own."""
         return []
 
     def rows(self) -> int:
@@ -91,10 +91,10 @@ def join(bench: Bench, night: Night, binary: str | pathlib.Path, clean: float = 
     flags = ["--workers", night.workers, "--link-rate", f"{night.mbit}mbit", "--memory", "1GiB", "--plan", night.plan, "--report", files / "report"]
     if bench.options.keep:
         flags += ["--events", files / "events"]
-    if clean:
-        (files / "faults").write_text(json.dumps({"seed": night.seed, "faults": night.faults(clean)}))
-        flags += ["--faults", files / "faults", *night.flags(clean)]
-    bench.run([binary, "join", *what(True), *flags, *recheck(binary), *bench.options.flags.split()])
+    if faults := night.faults(clean):
+        (files / "faults").write_text(json.dumps({"seed": night.seed, "faults": faults}))
+        flags += ["--faults", files / "faults"]
+    bench.run([binary, "join", *what(True), *flags, *night.flags(clean), *recheck(binary), *bench.options.flags.split()])
     bench.run([bench.lockstep, "verify", *what(False)])
     remove(bench.bucket / f"night-{night.seed}" / files.name)
     return json.loads((files / "report").read_text()) | {"files": files}

@@ -12,7 +12,7 @@ TWO, THREE, SPREAD, TURNING = KINDS = "two", "three", "spread", "turning"
 @dataclasses.dataclass(frozen=True)
 class Uneven(Night):
     speeds: tuple[float, ...]  # by rank, as parts of the best
-    turns: float  # when the links turn slow, as a share of the clean run. Zero is from the start
+    turns: float  # when the links turn slow, as a share of the work. Zero is from the start
 
     def __str__(self) -> str:
         some = sorted(set(self.speeds))
@@ -26,14 +26,15 @@ class Uneven(Night):
         return 1000 * self.mbit / statistics.mean(self.speeds)
 
     def faults(self, clean: float) -> list[dict]:
-        def when(rank: int) -> dict:
-            return {"on": {"event": "began"}, "at": f"{self.turns * clean:.2f}s"} if self.turns else {"on": {"event": "started", "rank": rank}}
-
-        return [when(rank) | {"do": "slow", "ranks": [rank], "rate": f"{speed * self.best_kbit():.0f}kbit"}
-                for rank, speed in enumerate(self.speeds) if speed < 1]
+        """Links that turn slow do so in the clean run too, at the same moment."""
+        mean = statistics.mean(self.speeds)
+        speeds = self.speeds if clean else [mean] * self.workers if self.turns else []
+        turning = {"on": {"event": "began"}, "at": f"{self.turns * self.seconds * mean:.2f}s"}
+        return [(turning if self.turns else {"on": {"event": "started", "rank": rank}})
+                | {"do": "slow", "ranks": [rank], "rate": f"{speed * self.best_kbit():.0f}kbit"} for rank, speed in enumerate(speeds) if speed < 1]
 
     def flags(self, clean: float) -> list[str]:
-        return ["--link-rate", f"{self.best_kbit():.0f}kbit"]
+        return ["--link-rate", f"{self.best_kbit():.0f}kbit"] if clean or self.turns else []
 
 
 def draw(seed: int) -> Uneven:
