@@ -107,12 +107,14 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [work-by-the-piece](work-by-the-piece.md): seals, deals and a cover replace leaving, resting and leftover rounds.
 - [uneven-and-faulty-jobs](uneven-and-faulty-jobs.md): eight hard jobs against their clean twins, with every run.
 - [slow-links](slow-links.md): a gauge for each link, a round that ends to go on without many slow ones, and rounds that fill a life.
+- [unequal-links](unequal-links.md): each rank gets a portion of the rows and the buckets that fits its link.
 - [who-is-late](who-is-late.md): estimates that make fewer needless copies, the price of the minute, and steady deaths.
 - [disturbed-rounds](disturbed-rounds.md): the coordinator tells the planner when faults have held a round up, and such a round decides nothing for good.
 - [the-end-of-a-round](the-end-of-a-round.md): a worker keeps the input and the second copies that a round has fetched, and why short lives still cost.
 - [rounds-that-run-on](rounds-that-run-on.md): a round may last three minutes if that finishes its step.
 - [seals](seals.md): a durable beginning of a file can count by itself, on S3 and in a directory.
 - [passes-that-workers-outlast](passes-that-workers-outlast.md): while workers keep dying, a shuffle or a fill is given up and cut into small passes.
+- [steady-deaths](steady-deaths.md): workers that keep dying save their morsels, and successors seal their buckets by quarters.
 - [spools](spools.md): a rank keeps all parts of a spool in one object for each seal, with a sum in every block and a small index for each part.
 - [selective-scans](selective-scans.md): filters drop rows and are evaluated once, and a scan's time was in copying and checking indexes.
 - [planning-steps](planning-steps.md): the planner plans one step at a time, and gives up one that does not fit.

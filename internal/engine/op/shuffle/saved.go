@@ -11,7 +11,7 @@ import (
 
 // A fetch needs every morsel, and a morsel dies with its maker. Where workers die faster than one is made again, some morsel is always
 // lacking, and no fetch ends. So the makers then save their pieces. Whoever lacks a partition's loads just those.
-// See journal/saved-morsels.md.
+// See journal/steady-deaths.md.
 
 // A Shelf keeps saved morsels for one round.
 type Shelf interface {
