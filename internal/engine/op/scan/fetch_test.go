@@ -199,7 +199,7 @@ func TestReadingAheadGivesWayToAFillWhoseInputIsOverdue(t *testing.T) {
 	b, nearlyIn, in := newBucket(t, 6), make(chan struct{}), make(chan struct{})
 	ctx, f := store.WithClient(t.Context(), b.client), Fetcher{Room: 6 * b.size, LinkRate: 4 * b.size}
 	f.Add(ctx, b.inputs[:1])
-	f.GiveWay(Fill{NearlyIn: nearlyIn, In: in, First: b.size})
+	f.GiveWay(Fill{NearlyIn: nearlyIn, In: in})
 	f.Add(ctx, b.inputs[1:])
 	t.Cleanup(f.Start())
 	end := sync.OnceFunc(func() { close(in) })
@@ -208,13 +208,46 @@ func TestReadingAheadGivesWayToAFillWhoseInputIsOverdue(t *testing.T) {
 	time.Sleep(time.Second) // It is due in half of that.
 	b.expect()
 	close(b.gates[0])
-	b.expect(1)
-	close(b.gates[1])
 	b.expect()
 	close(nearlyIn)
+	b.expect(1)
+	time.Sleep(time.Second)
+	b.expect()
+	close(b.gates[1])
 	b.expect(2)
 	end()
 	<-b.arrived // beside the last one, which is overdue
+}
+
+func TestAfterAFillWithASlowInputTwoRequestsGoTogetherUntilOneKeepsItsPace(t *testing.T) {
+	b, in := newBucket(t, 8), make(chan struct{})
+	ctx, f := store.WithClient(t.Context(), b.client), Fetcher{Room: 8 * b.size, LinkRate: 4 * b.size}
+	f.Add(ctx, b.inputs[:1])
+	f.GiveWay(Fill{NearlyIn: make(chan struct{}), In: in})
+	f.Add(ctx, b.inputs[1:])
+	t.Cleanup(f.Start())
+	end := sync.OnceFunc(func() { close(in) })
+	defer end()
+	b.expect(0)
+	time.Sleep(1500 * time.Millisecond) // Each is due in a third of that.
+	close(b.gates[0])
+	b.mustScan(false, b.inputs[0])
+	time.Sleep(100 * time.Millisecond)
+	end()
+	b.expect(1, 2)
+	time.Sleep(2500 * time.Millisecond)
+	b.expect()
+	close(b.gates[1])
+	b.expect(3) // That one was slower still, so it is the link.
+	close(b.gates[3])
+	close(b.gates[4])
+	for range 3 { // Those two were not, so 5 and 6 join 2.
+		select {
+		case <-b.arrived:
+		case <-time.After(time.Minute):
+			t.Fatal("no third request was added, although the store was what was slow")
+		}
+	}
 }
 
 func TestNoMoreIsFetchedThanThereIsRoomFor(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,6 +81,31 @@ func checkDrawnWorlds(t *testing.T, roundTrip time.Duration) {
 			})
 		})
 	}
+}
+
+func TestAFillIsFlowingAndThenNearlyInBeforeItsSlowestMakerIsThrough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 8, 3, 1000, 20)
+		w.ranks[7].latency = 50 * time.Millisecond
+		w.begin()
+		began, f := time.Now(), w.ranks[0].filling
+		var at [2]time.Duration
+		var watching sync.WaitGroup
+		for i, event := range []<-chan struct{}{f.Flowing(), f.NearlyIn()} {
+			watching.Go(func() {
+				select {
+				case <-event:
+					at[i] = time.Since(began)
+				case <-w.ranks[0].ctx.Done():
+				}
+			})
+		}
+		all := w.finish()
+		watching.Wait()
+		if w.check(all); at[0] == 0 || at[1] <= at[0] || all[0].took <= at[1] {
+			t.Errorf("it was flowing after %v, nearly in after %v, and in after %v", at[0], at[1], all[0].took)
+		}
+	})
 }
 
 // slowest returns the longest that a rank other than 0 took.
