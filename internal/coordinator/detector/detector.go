@@ -95,6 +95,7 @@ type worker struct {
 	lapse  time.Duration
 	lapses delays
 
+	excused    bool
 	registered bool
 	missing    int // neighbours that it has no route to
 	reports    []unreachableReport
@@ -142,6 +143,9 @@ func (d *Detector) Watch(p wire.Peer) {
 	d.workers[p.Rank] = worker{incarnation: p.Incarnation, fewestMissing: len(d.workers), linkedAt: d.now, spokeAt: d.now, ackedAt: d.now}
 }
 
+// Excuse says whether the job needs no route to a rank's worker.
+func (d *Detector) Excuse(r wire.Rank, is bool) { d.workers[r].excused = is }
+
 // Forget stops watching a rank's worker.
 func (d *Detector) Forget(r wire.Rank) { d.workers[r] = worker{} }
 
@@ -152,7 +156,7 @@ func (d *Detector) Progress() {
 }
 
 // Judge applies the rules, and forgets the workers that it finds failed.
-// The urgent ranks, in rising order, are all that a round waits for, and it could do without them.
+// The urgent ranks, in rising order, are silent ones that a round could do without, and that are not worth the usual wait.
 func (d *Detector) Judge(urgent ...wire.Rank) Verdict {
 	verdict := d.judgeHeartbeats(urgent)
 	if verdict.Isolated {

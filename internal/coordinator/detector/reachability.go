@@ -29,6 +29,7 @@ import (
 //
 // No pair is broken while its link may only be slow to come: while either end is still
 // making its first links, or while the rendezvous is down. A replacement would have to wait as well.
+// Nor is it if one end is excused. A choked machine would get the replacement too, and its sound neighbours can lack more routes than its workers.
 
 const (
 	// discount is the 4 in the formula for suspicion. A rank that is cut off from 999 neighbours
@@ -129,6 +130,9 @@ func (d *Detector) broken(r wire.Rank, report unreachableReport) bool {
 	// A report about a later incarnation counts too. The reporter will never link to
 	// the current holder, which this coordinator adopted without knowing of its successor.
 	if other.incarnation == 0 || report.about.Incarnation < other.incarnation {
+		return false
+	}
+	if other.excused || d.workers[r].excused {
 		return false
 	}
 	wait := d.delays.lease() * time.Duration(1+max(d.replaced[r], d.replaced[report.about.Rank]))

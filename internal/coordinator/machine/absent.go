@@ -65,8 +65,18 @@ func (m *Machine) headStart() time.Duration {
 	return m.now - since
 }
 
+// lastCame returns when a rank that was not absent last got a worker. Those of a choked gateway come one by one, and say nothing of the rest.
+func (m *Machine) lastCame() (at time.Duration) {
+	for r := range m.ranks {
+		if s := &m.ranks[r]; !s.choked {
+			at = max(at, s.cameAt)
+		}
+	}
+	return at
+}
+
 // isOverdue reports whether a vacant rank's worker should have come by now.
-func (m *Machine) isOverdue(s *rankState) bool {
+func (m *Machine) isOverdue(s *rankState, lastCame time.Duration) bool {
 	grace := arrivalGrace
 	switch {
 	case !s.awaitsWorker():
@@ -76,17 +86,20 @@ func (m *Machine) isOverdue(s *rankState) bool {
 	case 2*m.held > len(m.ranks):
 		grace = startGrace
 	}
-	return m.now-max(s.wantedAt, m.cameAt) > grace
+	return m.now-max(s.wantedAt, lastCame) > grace
 }
 
 func (s *rankState) isMissing() bool { return s.absent || s.silent || s.choked }
 
-// callRoll finds the ranks that are absent, and the workers that are silent.
+// callRoll finds the ranks that are absent, and the workers that are silent or choked.
 func (m *Machine) callRoll() {
-	missing, quiet := control.NewRankSet(len(m.ranks)), m.detector.Silent()
+	for r := range wire.Rank(len(m.ranks)) {
+		m.noteChoked(r)
+	}
+	missing, quiet, lastCame := control.NewRankSet(len(m.ranks)), m.detector.Silent(), m.lastCame()
 	for r := range wire.Rank(len(m.ranks)) {
 		s := &m.ranks[r]
-		s.absent = s.absent || m.hasEnough() && m.isOverdue(s)
+		s.absent = s.absent || m.hasEnough() && m.isOverdue(s, lastCame)
 		_, s.silent = slices.BinarySearch(quiet, r)
 		if s.absent && m.mayClose() {
 			m.disownEarlierEpochs(r)

@@ -13,7 +13,7 @@ import (
 )
 
 // Workers that call from one address share a machine or a gateway. If that is choked, each of them holds up every other rank:
-// as a maker, an owner and a corner of the grid. So their ranks count as missing, although they keep their workers, and whatever
+// as a maker, an owner and a corner of the grid. So their ranks count as missing. They keep their workers while others work, and whatever
 // those finish counts. One worker's share of a full link is mostly luck, but the sum over a gateway is not. See journal/choked-machines.md.
 
 const (
@@ -41,6 +41,9 @@ const leftBehind = "its machine or gateway is choked, and the round waits for no
 type gateways struct {
 	by         map[netip.Addr]*gateway
 	reviewedAt time.Duration
+	// usual is the median worker's rate. So many workers are far below it, and so many are not.
+	usual      float64
+	low, sound int
 }
 
 type gateway struct {
@@ -58,10 +61,13 @@ type gateway struct {
 	crowded bool
 }
 
-func (g *gateway) isWanted() bool { return 2*g.waiting >= g.workers }
+func (g *gateway) isWanted() bool { return g.waiting > 0 && 2*g.waiting >= g.workers }
 
 // measure takes the time since the last review. While its workers want little, they can only show that it is better than it seemed.
 func (g *gateway) measure(span time.Duration) {
+	if g.workers == 0 {
+		return
+	}
 	if rate := float64(g.moved) / float64(g.workers) / span.Seconds(); g.isWanted() || rate > g.rate {
 		g.measured = min(g.measured+span, rateMemory)
 		g.rate += (rate - g.rate) * min(float64(span)/float64(g.measured), 1)
@@ -82,7 +88,7 @@ func (g *gateway) judge(usual float64, span, now time.Duration) {
 	}
 }
 
-// reviewGateways finds the workers whose gateway is choked.
+// reviewGateways finds those that are choked.
 func (m *Machine) reviewGateways() {
 	span := m.now - m.gateways.reviewedAt
 	if span < control.HeartbeatInterval {
@@ -108,19 +114,31 @@ func (m *Machine) reviewGateways() {
 			low += g.workers
 		}
 	}
-	for r := range wire.Rank(len(m.ranks)) {
-		s := &m.ranks[r]
-		g, was := m.gateways.by[s.address], s.choked
-		if s.choked = g != nil && g.choked && low <= len(rates)/chokedOneIn && m.mayClose(); s.choked && !was {
-			m.record(event.Event{Kind: event.Choked, Rank: r, Incarnation: s.incarnation,
-				Reason: fmt.Sprintf("the workers at %v move %.0f kB/s each, and most others at least %.0f", s.address, g.rate/1e3, usual/1e3)})
-		}
+	m.gateways.usual, m.gateways.low, m.gateways.sound = usual, low, len(rates)-low
+}
+
+// noteChoked applies the last review to a rank's worker, which may have come since.
+func (m *Machine) noteChoked(r wire.Rank) {
+	s := &m.ranks[r]
+	g, was := m.gateways.by[s.address], s.choked
+	areFew := m.gateways.low <= (m.gateways.low+m.gateways.sound)/chokedOneIn
+	if s.choked = g != nil && g.choked && areFew && m.mayClose(); s.choked && !was {
+		m.record(event.Event{Kind: event.Choked, Rank: r, Incarnation: s.incarnation,
+			Reason: fmt.Sprintf("the workers at %v move %.0f kB/s each, and most others at least %.0f", s.address, g.rate/1e3, m.gateways.usual/1e3)})
 	}
+	m.detector.Excuse(r, m.mayLeaveBehind(s))
+}
+
+// mayLeaveBehind reports whether a worker is one of a choked crowd, whose loss would cost nothing but work that a dealer has given to others.
+// A program without one may give it the same work in every round, and must get that done however slowly.
+func (m *Machine) mayLeaveBehind(s *rankState) bool {
+	return s.choked && m.gateways.by[s.address].crowded && m.gateways.sound >= m.needed() &&
+		m.config.NewDealer != nil && !m.attempt.loss.serving && m.config.Recovery != RedoRound
 }
 
 // dismissChoked lets the round be saved without the choked workers, if it waits for no others. As after a death, their seals count.
 func (m *Machine) dismissChoked() {
-	if m.phase != running || !m.gathered || !m.mayClose() || m.attempt.finished < m.needed() || m.attempt.loss.serving || m.config.Recovery == RedoRound {
+	if m.phase != running || !m.gathered || m.attempt.finished < m.needed() {
 		return
 	}
 	var late []wire.Rank
@@ -129,7 +147,7 @@ func (m *Machine) dismissChoked() {
 		case c != nil && !s.choked && m.now < c.At+chokedGrace:
 			return
 		case c != nil || s.absent:
-		case s.choked && m.gateways.by[s.address].crowded:
+		case m.mayLeaveBehind(s):
 			late = append(late, r)
 		default:
 			return
@@ -143,10 +161,15 @@ func (m *Machine) dismissChoked() {
 	}
 }
 
-// countTraffic sums up the last heartbeats by gateway, and forgets those that have no worker.
+// countTraffic sums up the last heartbeats by gateway, and forgets those that have no worker. One that is choked is kept for the successors.
 func (m *Machine) countTraffic() {
 	last := m.gateways.by
 	m.gateways.by = make(map[netip.Addr]*gateway, len(last))
+	for address, g := range last {
+		if g.workers, g.waiting, g.moved = 0, 0, 0; g.choked {
+			m.gateways.by[address] = g
+		}
+	}
 	for r := range m.ranks {
 		s := &m.ranks[r]
 		if !s.address.IsValid() {
@@ -155,7 +178,7 @@ func (m *Machine) countTraffic() {
 		g := m.gateways.by[s.address]
 		if g == nil {
 			g = cmp.Or(last[s.address], new(gateway))
-			m.gateways.by[s.address], g.workers, g.waiting, g.moved = g, 0, 0, 0
+			m.gateways.by[s.address] = g
 		}
 		g.workers, g.moved, s.unreviewed = g.workers+1, g.moved+s.unreviewed, 0
 		if s.heartbeat.Store.Waits && !s.silent {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/joblog"
 	"lockstep/internal/proto/control"
 	"lockstep/internal/proto/wire"
 	"lockstep/store"
@@ -18,19 +19,31 @@ const soundRate = 1e6
 type swarm struct {
 	harness
 	moved []int64
+	// noRoute has the neighbours that some ranks cannot reach.
+	noRoute map[int]wire.Rank
 }
 
 const swarmGateways = 10
 
 func newSwarm(t *testing.T, perGateway int) swarm {
 	t.Helper()
-	ranks := swarmGateways * perGateway
-	s := swarm{newEmptyHarness(t, ranks).needing(1), make([]int64, ranks)}
-	s.config.Lifetime = time.Hour
-	for r := range wire.Rank(ranks) {
-		s.Hello(Conn(r+1), helloOf(r, s.ranks[r].ticket), Caller{Key: fmt.Append(nil, r), Address: netip.AddrFrom4([4]byte{10, 0, 0, byte(r % swarmGateways)})})
+	s := newEmptySwarm(t, perGateway)
+	for r := range wire.Rank(len(s.ranks)) {
+		s.come(r)
 	}
 	return s
+}
+
+func newEmptySwarm(t *testing.T, perGateway int) swarm {
+	t.Helper()
+	ranks := swarmGateways * perGateway
+	s := swarm{newEmptyHarness(t, ranks).needing(1), make([]int64, ranks), nil}
+	s.config.Lifetime, s.config.NewDealer = time.Hour, func(*joblog.Plan, bool) Dealer { return nil }
+	return s
+}
+
+func (s swarm) come(r wire.Rank) {
+	s.Hello(Conn(r+1), helloOf(r, s.ranks[r].ticket), Caller{Key: fmt.Append(nil, r), Address: netip.AddrFrom4([4]byte{10, 0, 0, byte(r % swarmGateways)})})
 }
 
 // A load says what a rank moves in a second, and whether it waits for the store meanwhile.
@@ -55,7 +68,11 @@ func (s swarm) run(d time.Duration, l load) (missing []wire.Rank) {
 		for r := range s.moved {
 			rate, waits := l(r)
 			s.moved[r] += int64(rate * TickInterval.Seconds())
-			s.Message(Conn(r+1), control.Up{Heartbeat: &control.Heartbeat{Registered: true, Brief: true, StoreBytes: s.moved[r], Store: store.Contact{Waits: waits}}})
+			heartbeat := &control.Heartbeat{Registered: true, Brief: true, StoreBytes: s.moved[r], Store: store.Contact{Waits: waits}}
+			if other, ok := s.noRoute[r]; ok {
+				heartbeat.Routes.Unreachable = []wire.Peer{{Rank: other, Incarnation: s.ranks[other].incarnation}}
+			}
+			s.Message(Conn(r+1), control.Up{Heartbeat: heartbeat})
 		}
 	}
 	for r := range wire.Rank(len(s.ranks)) {
@@ -134,6 +151,57 @@ func TestARoundIsSavedWithoutChokedWorkersOnceAllOthersHaveFinished(t *testing.T
 	}
 }
 
+func TestASuccessorBehindAChokedGatewayIsMissingFromTheStart(t *testing.T) {
+	s := newSwarm(t, 6)
+	s.run(3*time.Second, firstAt(1, 0.1))
+	for _, r := range behindFirstGateway {
+		s.Closed(Conn(r+1), true)
+	}
+	s.run(time.Second, firstAt(1, 0))
+	if s.come(10); !s.ranks[10].active() || !s.ranks[10].isMissing() {
+		t.Errorf("its rank is %+v", s.ranks[10])
+	}
+}
+
+func TestWorkersThatTrickleThroughAChokedGatewayDoNotPutOffTheWaitForTheRest(t *testing.T) {
+	s := newEmptySwarm(t, 12)
+	for r := range wire.Rank(len(s.ranks)) {
+		if s.Launched(r, nil); r < 90 || r%swarmGateways > 0 {
+			s.come(r)
+		}
+	}
+	s.run(startGrace-TickInterval, firstAt(1, 0.1))
+	s.come(90)
+	if missing := s.run(2*TickInterval, firstAt(1, 0.1)); len(missing) != 12 {
+		t.Errorf("only %v are missing", missing)
+	}
+}
+
+func TestAWorkerThatMayBeLeftBehindIsNotReplacedForItsRoutes(t *testing.T) {
+	for _, deals := range []bool{true, false} {
+		s := newSwarm(t, 6)
+		if !deals {
+			s.config.NewDealer = nil
+		}
+		s.run(3*time.Second, firstAt(1, 0.1))
+		s.noRoute = map[int]wire.Rank{0: 1, 1: 0}
+		if s.run(20*time.Second, firstAt(1, 0.1)); (s.held == len(s.ranks)) != deals {
+			t.Errorf("with a dealer: %v; %d ranks have a worker", deals, s.held)
+		}
+	}
+}
+
+func TestACommittedJobDoesNotWaitForChokedWorkersToLeave(t *testing.T) {
+	s := newSwarm(t, 6)
+	s.run(3*time.Second, firstAt(1, 0.1))
+	s.finishAllBut(0)
+	s.Planned(&joblog.Plan{Commit: true})
+	s.Appended(s.Actions[len(s.Actions)-1].(Append).Entry)
+	if s.Connected() != len(s.ranks)-len(behindFirstGateway) {
+		t.Errorf("it waits for %d", s.Connected())
+	}
+}
+
 func TestChokedWorkersAreWaitedFor(t *testing.T) {
 	for name, c := range map[string]struct {
 		perGateway int
@@ -142,6 +210,7 @@ func TestChokedWorkersAreWaitedFor(t *testing.T) {
 		"if they are few":             {crowd - 1, func(swarm) {}},
 		"if the round needs them":     {6, func(s swarm) { s.needing(55) }},
 		"if a loss would redo it":     {6, func(s swarm) { s.config.Recovery = RedoRound }},
+		"if nobody deals their work":  {6, func(s swarm) { s.config.NewDealer = nil }},
 		"if their calls have effects": {6, func(s swarm) { s.onServing() }},
 	} {
 		s := newSwarm(t, c.perGateway)

@@ -129,9 +129,8 @@ type Machine struct {
 	// gathered says that every rank has had one or is done without, and gatheredAt since when.
 	gathered   bool
 	gatheredAt time.Duration
-	// held is how many ranks have one now, and cameAt when a rank that was not absent last got one.
-	held   int
-	cameAt time.Duration
+	// held is how many ranks have one now.
+	held int
 	// missing has the ranks that were absent, silent or choked at the last tick.
 	missing  control.RankSet
 	gateways gateways

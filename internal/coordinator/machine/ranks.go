@@ -31,6 +31,7 @@ type rankState struct {
 	// absent says that it is vacant, and not worth waiting for.
 	absent bool
 
+	cameAt      time.Duration // when it last got a worker without being absent
 	wantedAt    time.Duration // since when a worker has been wanted for it
 	launchAt    time.Duration // when to launch next, while vacant
 	launches    int           // since it was last held
@@ -304,7 +305,7 @@ func (m *Machine) assign(p wire.Peer, worker holder, how event.Kind) {
 		m.changes = append(m.changes, p)
 	}
 	if !s.absent {
-		m.cameAt = m.now
+		s.cameAt = m.now
 	}
 	m.held++
 	s.absent = false
@@ -312,6 +313,7 @@ func (m *Machine) assign(p wire.Peer, worker holder, how event.Kind) {
 	s.incarnation, s.floor, s.latest = p.Incarnation, p.Incarnation, p.Incarnation
 	s.launches, s.launchError, s.throttled, s.backupPending, s.backupDue = 0, nil, false, false, 0
 	m.record(event.Event{Kind: how, Rank: p.Rank, Incarnation: p.Incarnation})
+	m.noteChoked(p.Rank)
 	m.welcome(p.Rank, worker.conn)
 	if !m.gathered && m.arrivals == len(m.ranks) {
 		m.onGathered()

@@ -356,5 +356,10 @@ func (m *Machine) leaveRound(save *joblog.Save) {
 
 func (m *Machine) commit() {
 	m.dismissAll("the job is committed")
+	for r := range m.ranks {
+		if m.ranks[r].choked { // Its last usage is not worth the wait.
+			m.hangUp(&m.ranks[r])
+		}
+	}
 	m.do(Publish{})
 }

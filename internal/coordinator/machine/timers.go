@@ -106,8 +106,8 @@ func (m *Machine) Tick() {
 	m.replaceSlow(m.now - m.tickedAt)
 	m.tickedAt = m.now
 	m.reviewGateways()
-	m.dismissChoked()
 	m.callRoll()
+	m.dismissChoked()
 	m.goOnWithoutAbsent()
 	m.closeAbsent()
 	m.confirmAllSeals()
