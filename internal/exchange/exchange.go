@@ -136,12 +136,12 @@ func (x *Exchange) Lost(r wire.Rank) { x.do(func() { x.m.Lost(r) }) }
 // SetFar is Machine.SetFar.
 func (x *Exchange) SetFar(far []bool) { x.do(func() { x.m.SetFar(far) }) }
 
-// Far returns for how many other ranks frames go through the store.
-func (x *Exchange) Far() (ranks int) {
+// Far returns for how many other ranks frames go through the store, apart from some that are in order.
+func (x *Exchange) Far(except []wire.Rank) (ranks int) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for r, far := range x.m.far {
-		if far && wire.Rank(r) != x.self {
+		if _, excepted := slices.BinarySearch(except, wire.Rank(r)); far && !excepted && wire.Rank(r) != x.self {
 			ranks++
 		}
 	}

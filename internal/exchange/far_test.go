@@ -56,3 +56,11 @@ func TestAFarRankIsAskedAboutLateButAtOnceAfterALoss(t *testing.T) {
 		t.Errorf("after a loss it has sent %v, and not a Query and a probe", m.Frames)
 	}
 }
+
+func TestFarRanksAreCountedButForSome(t *testing.T) {
+	x := &Exchange{m: servingJob(4)[0]}
+	x.m.SetFar([]bool{true, true, true, false})
+	if all, others := x.Far(nil), x.Far([]wire.Rank{2, 3}); all != 2 || others != 1 {
+		t.Errorf("%d are far, and %d without two", all, others)
+	}
+}

@@ -143,6 +143,12 @@ func (w *worker) avoid(ranks []wire.Rank) {
 	w.stored.Avoid(ranks)
 }
 
+func (w *worker) avoided() []wire.Rank {
+	w.detours.mu.Lock()
+	defer w.detours.mu.Unlock()
+	return w.detours.ranks
+}
+
 func (w *worker) setMesh(m *mesh.Mesh) {
 	w.detours.mu.Lock()
 	defer w.detours.mu.Unlock()

@@ -83,5 +83,5 @@ func (w *worker) latency() time.Duration {
 	if r := w.round.Load(); w.settings.Exchange == control.ViaStore || r != nil && r.ViaStore {
 		return storeroute.RoundTrip(w.settings.Ranks)
 	}
-	return w.stored.Latency(w.exchange.Far)
+	return w.stored.Latency(func() int { return w.exchange.Far(w.avoided()) }) // No call waits for a rank that is missing.
 }

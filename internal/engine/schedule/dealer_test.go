@@ -406,3 +406,17 @@ func TestOnlyARunOfDeathsEndsAPassThatNoBucketHasTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLatencyOfAMissingWorkerMakesNoDealDearer(t *testing.T) {
+	for _, missing := range []bool{false, true} {
+		p := &Progress{Shape: Shape{NoDeciding: true}}
+		p.Attend(Attendance{Ranks: 2}, [2]Source{groups{}, groups{{Rows: 1}, {Rows: 1}}})
+		p.Plan(Wish{Stages: stages, Reads: [2]bool{skew.Probe: true}, Parts: 1, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
+		d := NewDealer(p, Terms{})
+		d.Deal(0, []Presence{{Worker: 1}, {Worker: 2, Missing: missing}})
+		must(t, d.Sealed(time.Second, Seal{Rank: 1, Worker: 2, Seal: plan.Seal{Says: plan.Encoded, Latency: 8 * time.Second}}))
+		if cost := d.rows.dealCost(); (cost < 8) != missing {
+			t.Errorf("missing: %v; a deal costs %v s", missing, cost)
+		}
+	}
+}
