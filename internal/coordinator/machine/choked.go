@@ -47,9 +47,9 @@ type gateways struct {
 }
 
 type gateway struct {
-	// Of its workers, so many wait for the store. Together they have moved some bytes since the last review.
-	workers, waiting int
-	moved            int64
+	// Of its workers, so many are heard from, and so many of those wait for the store. Together they have moved some bytes since the last review.
+	workers, heard, waiting int
+	moved                   int64
 
 	// rate is the bytes a second that it gives each worker, averaged over the time that was measured.
 	rate     float64
@@ -61,7 +61,7 @@ type gateway struct {
 	crowded bool
 }
 
-func (g *gateway) isWanted() bool { return g.waiting > 0 && 2*g.waiting >= g.workers }
+func (g *gateway) isWanted() bool { return g.waiting > 0 && 2*g.waiting >= g.heard }
 
 // measure takes the time since the last review. While its workers want little, they can only show that it is better than it seemed.
 func (g *gateway) measure(span time.Duration) {
@@ -166,7 +166,7 @@ func (m *Machine) countTraffic() {
 	last := m.gateways.by
 	m.gateways.by = make(map[netip.Addr]*gateway, len(last))
 	for address, g := range last {
-		if g.workers, g.waiting, g.moved = 0, 0, 0; g.choked {
+		if g.workers, g.heard, g.waiting, g.moved = 0, 0, 0, 0; g.choked {
 			m.gateways.by[address] = g
 		}
 	}
@@ -181,7 +181,10 @@ func (m *Machine) countTraffic() {
 			m.gateways.by[s.address] = g
 		}
 		g.workers, g.moved, s.unreviewed = g.workers+1, g.moved+s.unreviewed, 0
-		if s.heartbeat.Store.Waits && !s.silent {
+		if !s.hasSpoken || s.silent { // Its heartbeats may be stuck in the very queue.
+			continue
+		}
+		if g.heard++; s.heartbeat.Store.Waits {
 			g.waiting++
 		}
 	}
@@ -192,5 +195,5 @@ func (h *holder) noteTraffic(moved int64) {
 	if !h.uncounted { // An adopted worker's are not of the last moments.
 		h.unreviewed += max(moved-h.moved, 0)
 	}
-	h.moved = moved
+	h.moved, h.hasSpoken = moved, true
 }

@@ -81,9 +81,9 @@ type holder struct {
 
 	arrivedAt, deadline, sentAt time.Duration
 
-	// silent says that it had missed a heartbeat at the last tick.
-	silent bool
-	lag    lag
+	// hasSpoken says that it has sent a heartbeat, and silent that it had missed one at the last tick.
+	hasSpoken, silent bool
+	lag               lag
 	// It has moved so many bytes, some since reviewGateways last ran. That has found whether its gateway is choked.
 	moved, unreviewed int64
 	choked            bool
