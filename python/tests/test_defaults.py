@@ -142,6 +142,29 @@ def test_rows_are_looked_for_whatever_their_types(lake):
     assert held(lake) == [1, 2, 3, 4]
 
 
+@pytest.mark.parametrize("lake", [Delta(), Iceberg()], ids=["delta", "iceberg"])
+def test_rows_that_cannot_be_compared_are_not_taken_for_gone(lake):
+    rows = pa.table({"list": [[1], [2]], "struct": [{"k": 1}, {"k": 2}]})
+    lake.create(rows.schema)
+    write(lake.load(), rows)
+    overwrite(lake, lake.read())
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load(), rows)
+    assert len(lake.read()) == 2
+
+
+def test_rows_are_looked_for_under_the_names_that_another_writer_stores():
+    lake, rows = Iceberg(), pa.table({"k": [1, 2], "sample id": ["a", "b"]})  # pyiceberg stores sample_x20id.
+    lake.create(rows.schema)
+    write(lake.load(), rows)
+    overwrite(lake, rows.set_column(1, "sample id", [["c", "d"]]))
+    write(lake.load(), rows)
+    overwrite(lake, lake.read())
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load(), rows)
+    assert held(lake) == [1, 1, 2, 2]
+
+
 def test_a_retry_is_known_after_a_compaction_and_without_the_history(lake):
     write(lake.load())
     compact(lake)

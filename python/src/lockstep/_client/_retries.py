@@ -8,6 +8,7 @@ import operator
 import os
 import re
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pyarrow as pa
@@ -78,8 +79,10 @@ def _has_gained(target: Target, job: str, files: Sequence[Written], live: set[st
     """
     version = target.version_before(job)
     earlier = set(() if version is None else target.rows_at(version, files) or ())
-    if not live - earlier or not (sought := _sample(files)).num_columns:
+    if not live - earlier:
         return False
+    if not (sought := _sample(files)).num_columns:  # Any rows may be these.
+        return True
     try:
         gained = _count(sought, live - earlier)
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError):  # They may be in a file that pyarrow cannot read.
@@ -106,11 +109,30 @@ def _sample(files: Sequence[Written]) -> pa.Table:
 def _count(sought: pa.Table, urls: Iterable[str]) -> list[int]:
     """Returns how often some files have each row."""
     counts = [0] * len(sought)
-    if urls := sorted(urls):
-        tests = {str(row): _is_row(sought, row) for row in range(len(sought))}
-        for found in _dataset(urls, sought.schema).to_batches(tests, functools.reduce(operator.or_, tests.values())):
+    for names, alike in _by_stored_names(sought.schema, sorted(urls)).items():
+        stored = sought.rename_columns(names)
+        tests = {str(row): _is_row(stored, row) for row in range(len(stored))}
+        for found in _dataset(alike, stored.schema).to_batches(tests, functools.reduce(operator.or_, tests.values())):
             counts = [n + pc.sum(column, min_count=0).as_py() for n, column in zip(counts, found.columns, strict=True)]
     return counts
+
+
+def _by_stored_names(columns: pa.Schema, urls: Sequence[str]) -> dict[tuple[str, ...], list[str]]:
+    """Groups files by their names for some columns. Iceberg goes by ids, and each writer spells a name in its own way."""
+
+    def id_of(field: pa.Field) -> int:
+        return int((field.metadata or {}).get(b"PARQUET:field_id", 0))
+
+    def names_in(file: pyarrow.dataset.Fragment) -> tuple[str, ...]:
+        by_id = {id_of(field): field.name for field in file.physical_schema if id_of(field)}
+        return tuple(by_id.get(id_of(column), column.name) for column in columns)
+
+    groups: dict[tuple[str, ...], list[str]] = {}
+    files = _dataset(urls, columns).get_fragments() if urls else []
+    with ThreadPoolExecutor(_files.REQUESTS_AT_ONCE) as pool:
+        for url, names in zip(urls, pool.map(names_in, files), strict=True):
+            groups.setdefault(names, []).append(url)
+    return groups
 
 
 def _is_row(table: pa.Table, row: int) -> pc.Expression:
