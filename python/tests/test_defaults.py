@@ -4,6 +4,7 @@ import datetime
 import decimal
 import os
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import duckdb
@@ -90,6 +91,30 @@ def test_an_input_that_is_replaced_after_the_job_is_not_taken_for_the_jobs(lake,
         write(lake.load(), "t.parquet")
     write(lake.load(), "t.parquet")
     assert held(lake) == [-1, 1, 2]
+
+
+@pytest.mark.parametrize("folder", ["log", "log-copy"])
+@pytest.mark.parametrize("harm", ["lost", "cut", "changed"])
+def test_a_harmed_log_entry_hides_no_retry(monkeypatch, folder, harm):
+    lake, describe = Delta(), _retries.describe_job
+    lake.create(ROWS.schema)
+    pq.write_table(ROWS, "t.parquet")
+
+    def after_harm(location, job, **how):
+        entry = Path(location, "_lockstep", job, folder, "00000001.json")
+        data = entry.read_bytes()
+        entry.unlink()
+        if harm != "lost":
+            entry.write_bytes(data[:100] if harm == "cut" else data.replace(b"t.parquet", b"u.parquet"))
+        return describe(location, job, **how)
+
+    with monkeypatch.context() as harming:
+        harming.setattr(_retries, "describe_job", after_harm)
+        with pytest.raises(lockstep.Failed, match="nothing was committed") if harm == "changed" else nullcontext():
+            write(lake.load(), "t.parquet")
+    with nullcontext() if harm == "changed" else pytest.raises(lockstep.Refused, match="still has them"):
+        write(lake.load(), "t.parquet")
+    assert held(lake) == [1, 2]
 
 
 def overwrite(lake, rows):

@@ -10,13 +10,14 @@ import re
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset
 from pyarrow import types
 
-from lockstep._errors import Refused
+from lockstep._errors import Failed, Refused
 from lockstep._formats._output_files import Written
 from lockstep._formats._target import Target
 from lockstep._store import _files
@@ -34,9 +35,7 @@ SOUGHT_ROWS, SOUGHT_COLUMNS = 5, 64
 
 def describe_job(location: str, job: str, by_content: bool) -> str:
     """Is the same for finished jobs with the same arguments and inputs, whatever their release, workers and tables in memory."""
-    filesystem, path = _files.locate(location)
-    with filesystem.open_input_stream(f"{path}/_lockstep/{job}/log/00000001.json") as stream:
-        entry = json.loads(stream.read())["entry"]
+    entry = _first_entry(location, job)
     arguments, inputs = base64.b64decode(entry["takeover"]["args"]), entry.get("inputs", [])
     if any(STAGED in one["name"] for one in inputs):
         arguments = STAGED_IN_ARGUMENTS.sub(b"", arguments)
@@ -44,6 +43,19 @@ def describe_job(location: str, job: str, by_content: bool) -> str:
     if by_content and len(versions) <= MOST_HASHED_FILES:
         versions = [(name, _content(name, version, HASHED_BYTES // len(versions))) for name, version in versions]
     return repr((entry["takeover"]["program"], arguments, versions))
+
+
+def _first_entry(location: str, job: str) -> Any:
+    """Reads both of its objects, since Python lacks the hash that would show a changed one."""
+    filesystem, path = _files.locate(location)
+    entries = []
+    for folder in "log", "log-copy":
+        key = f"{path}/_lockstep/{job}/{folder}/00000001.json"
+        with suppress(FileNotFoundError, ValueError, KeyError), filesystem.open_input_stream(key) as stream:
+            entries.append(json.loads(stream.read())["entry"])
+    if not entries or entries[0] != entries[-1]:
+        raise Failed(f"the job's log in {location} is damaged, so nothing was committed: call again")
+    return entries[0]
 
 
 def _content(name: str, version: str, most_bytes: int) -> str:
