@@ -10,8 +10,10 @@ After 9 s the three were evicted, and round 3 did their chores again. The job to
 **Cause.** Many small requests move few bytes, and the idle gateways kept the rates of round 1. So the gateway looked choked, and the round waited for nobody else.
 The dismissal was made for workers whose dealer has already given their work away, and who are only slow to say that they have stopped. In a round with no dealer, the others finish without that work.
 
-**Fix.** Only a round with a dealer dismisses choked workers. In any other they count as missing, which is a hint, and are waited for.
+**Fix.** Only a program that has a `Deal` has its choked workers dismissed. In any other they count as missing, which is a hint, and are waited for.
 
-**Cost.** A round of a join or a query that has no dealer, such as one of samples, waits for a choked worker's last word.
+We first asked for a dealer in the round itself, but a join's rounds of samples would then wait for a choked machine.
 
-**Test.** `TestChokedWorkersAreWaitedFor` in `internal/coordinator/machine`, in its case "if nobody deals their work".
+**Left.** Sound workers can still be called choked in this way. That costs a program without a dealer nothing, unless it heeds the hint.
+
+**Test.** `TestChokedWorkersAreWaitedFor` in `internal/coordinator/machine`, in its case without a dealer.

@@ -119,11 +119,7 @@ func (m *Machine) reviewGateways() {
 }
 
 // dismissChoked lets the round be saved without the choked workers, if it waits for no others. As after a death, their seals count.
-// Only a dealer can have given the rest of their work to others. Without one they may have the last of it, which would be lost.
 func (m *Machine) dismissChoked() {
-	if m.attempt.dealer == nil {
-		return
-	}
 	if m.phase != running || !m.gathered || !m.mayClose() || m.attempt.finished < m.needed() || m.attempt.loss.serving || m.config.Recovery == RedoRound {
 		return
 	}

@@ -33,11 +33,6 @@ func newSwarm(t *testing.T, perGateway int) swarm {
 	return s
 }
 
-func (s swarm) withDealer() swarm {
-	s.attempt.dealer = func(time.Duration, []Seal, []RankState) ([]Order, error) { return nil, nil }
-	return s
-}
-
 // A load says what a rank moves in a second, and whether it waits for the store meanwhile.
 type load func(rank int) (rate float64, waits bool)
 
@@ -119,7 +114,7 @@ func (s swarm) finishAllBut(gateways int) {
 }
 
 func TestARoundIsSavedWithoutChokedWorkersOnceAllOthersHaveFinished(t *testing.T) {
-	s := newSwarm(t, 6).withDealer()
+	s := newSwarm(t, 6)
 	s.run(3*time.Second, firstAt(1, 0.1))
 	s.finishAllBut(2)
 	if s.run(5*time.Second, firstAt(1, 0.1)); s.held != len(s.ranks) {
@@ -148,9 +143,8 @@ func TestChokedWorkersAreWaitedFor(t *testing.T) {
 		"if the round needs them":     {6, func(s swarm) { s.needing(55) }},
 		"if a loss would redo it":     {6, func(s swarm) { s.config.Recovery = RedoRound }},
 		"if their calls have effects": {6, func(s swarm) { s.onServing() }},
-		"if nobody deals their work":  {6, func(s swarm) { s.attempt.dealer = nil }},
 	} {
-		s := newSwarm(t, c.perGateway).withDealer()
+		s := newSwarm(t, c.perGateway)
 		c.prepare(s)
 		s.finishAllBut(1)
 		if missing := s.run(10*time.Second, firstAt(1, 0.1)); missing == nil || s.held != len(s.ranks) {
