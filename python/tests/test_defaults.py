@@ -4,6 +4,7 @@ import datetime
 import decimal
 import os
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import duckdb
@@ -92,6 +93,30 @@ def test_an_input_that_is_replaced_after_the_job_is_not_taken_for_the_jobs(lake,
     assert held(lake) == [-1, 1, 2]
 
 
+@pytest.mark.parametrize("folder", ["log", "log-copy"])
+@pytest.mark.parametrize("harm", ["lost", "cut", "changed"])
+def test_a_harmed_log_entry_hides_no_retry(monkeypatch, folder, harm):
+    lake, describe = Delta(), _retries.describe_job
+    lake.create(ROWS.schema)
+    pq.write_table(ROWS, "t.parquet")
+
+    def after_harm(location, job, **how):
+        entry = Path(location, "_lockstep", job, folder, "00000001.json")
+        data = entry.read_bytes()
+        entry.unlink()
+        if harm != "lost":
+            entry.write_bytes(data[:100] if harm == "cut" else data.replace(b"t.parquet", b"u.parquet"))
+        return describe(location, job, **how)
+
+    with monkeypatch.context() as harming:
+        harming.setattr(_retries, "describe_job", after_harm)
+        with pytest.raises(lockstep.Failed, match="nothing was committed") if harm == "changed" else nullcontext():
+            write(lake.load(), "t.parquet")
+    with nullcontext() if harm == "changed" else pytest.raises(lockstep.Refused, match="still has them"):
+        write(lake.load(), "t.parquet")
+    assert held(lake) == [1, 2]
+
+
 def overwrite(lake, rows):
     """Is another writer's."""
     write_deltalake(lake.load(), rows, mode="overwrite") if isinstance(lake, Delta) else lake.load().overwrite(rows)
@@ -140,6 +165,29 @@ def test_rows_are_looked_for_whatever_their_types(lake):
     with pytest.raises(lockstep.Refused, match="may still have them"):
         write(lake.load(), rows)
     assert held(lake) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("lake", [Delta(), Iceberg()], ids=["delta", "iceberg"])
+def test_rows_that_cannot_be_compared_are_not_taken_for_gone(lake):
+    rows = pa.table({"list": [[1], [2]], "struct": [{"k": 1}, {"k": 2}]})
+    lake.create(rows.schema)
+    write(lake.load(), rows)
+    overwrite(lake, lake.read())
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load(), rows)
+    assert len(lake.read()) == 2
+
+
+def test_rows_are_looked_for_under_the_names_that_another_writer_stores():
+    lake, rows = Iceberg(), pa.table({"k": [1, 2], "sample id": ["a", "b"]})  # pyiceberg stores sample_x20id.
+    lake.create(rows.schema)
+    write(lake.load(), rows)
+    overwrite(lake, rows.set_column(1, "sample id", [["c", "d"]]))
+    write(lake.load(), rows)
+    overwrite(lake, lake.read())
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load(), rows)
+    assert held(lake) == [1, 1, 2, 2]
 
 
 def test_a_retry_is_known_after_a_compaction_and_without_the_history(lake):
