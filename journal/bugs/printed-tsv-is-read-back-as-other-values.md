@@ -22,9 +22,9 @@ Valid both ways is just when the reader asks. So where nothing in the sample spe
 
 **Cost.** One search for a backslash in each batch of strings. A raw TSV file whose only backslashes look like escapes needs `escape=none`. Files with a quoted cell or any other backslash in the sample are read as before.
 
-**That refused sound files.** A review wrote 14 kinds of raw values, early and late in a file, and 19 of the 28 files were refused. `t`, `n` and `r` begin `tumor`, `normal`, `temp` and `runs`, so `data\tumor.bam` and `\\nas\runs` have only escapes, as has JSON with `\n`.
+**That refused sound files.** A review wrote 14 kinds of raw values, early and late in a file, and 17 of the 28 files were refused. `t`, `n` and `r` begin `tumor`, `normal`, `temp` and `runs`, so `data\tumor.bam` and `\\nas\runs` have only escapes, as has JSON with `\n`.
 Now a value does not ask if it is a path of Windows or JSON, and would be neither once undone. That is judged for each value, and never for the table: one false sign there would keep a true dump's escapes.
-`LAB\tom` and `$\nu$` still ask if the sample has no other backslash. The price is that a printed value such as `data`, a tab and `umor.bam` is again read with its escape.
+Four of those files still ask: `LAB\tom`, `$\nu$` and `see C:\temp`, with no other backslash in the sample. The price is that a printed value such as `data`, a tab and `umor.bam` is again read with its escape.
 
 **Test.** `TestWhatIsPrintedIsReadBackAsItsRows`, `TestQuotesAndEscapesAreUndone`, `TestALateCellThatContradictsGuessedQuotesFails`, `TestTextThatMayBeADumpWithNoNullInItsSampleAsks`, `test_printed_tsv_with_no_null_asks_before_it_is_read_back`.
 
