@@ -44,6 +44,7 @@ The bytes are read after the job, so they count only if the file is still the on
 A review then tried two ordinary scripts, and both still doubled their rows: one exported into a `TemporaryDirectory`, and the other to `.csv.gz`, which notes the time.
 A name that `tempfile` or `mktemp` drew says as little as the place of a table in memory, so such names are now numbered as they come in the arguments. To drop them would take two tables that had changed places for a retry. Only an input's names count, or the gene `tmprss2_erg` in a query would.
 gzip's four bytes are not hashed. `test_a_retry_is_known_though_gzip_notes_another_time`, `test_a_retry_is_known_though_its_inputs_get_other_temporary_names`.
+A review of that found several temporary files in one folder numbered by their random order. They now get no number, and are sorted by their bytes: `test_a_retry_is_known_though_temporary_files_in_its_folder_sort_another_way`.
 
 ## Another writer's overwrite
 

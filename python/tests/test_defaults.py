@@ -98,11 +98,11 @@ def test_a_retry_is_known_though_gzip_notes_another_time(lake):
 
 def test_a_retry_is_known_though_its_inputs_get_other_temporary_names(lake):
     def call(kept, other, label="/tmprss2_erg"):
-        with tempfile.TemporaryDirectory(dir=".") as folder, tempfile.NamedTemporaryFile(dir=".", suffix=".parquet") as file:
-            pq.write_table(kept, f"{folder}/t.parquet")
-            pq.write_table(other, file.name)
+        with tempfile.TemporaryDirectory(dir=".") as t, tempfile.TemporaryDirectory(dir=".") as u:
+            pq.write_table(kept, f"{t}/rows.parquet")
+            pq.write_table(other, f"{u}/rows.parquet")
             query = f"SELECT k, '{label}'[-3:] AS night FROM t WHERE k NOT IN (SELECT k FROM u)"
-            lockstep.sql(query, tables={"t": folder, "u": file.name}, out=lake.load(), workers=1, no_namespaces=True)
+            lockstep.sql(query, tables={"t": t, "u": u}, out=lake.load(), workers=1, no_namespaces=True)
 
     call(ROWS, OTHER)
     with pytest.raises(lockstep.Refused, match="still has them"):
@@ -112,11 +112,23 @@ def test_a_retry_is_known_though_its_inputs_get_other_temporary_names(lake):
     assert held(lake) == [-1, -1, 1, 2]
 
 
+def test_a_retry_is_known_though_temporary_files_in_its_folder_sort_another_way(lake):
+    def call(*names):
+        with tempfile.TemporaryDirectory(dir=".") as t:
+            for row, name in enumerate(names):
+                pq.write_table(ROWS.slice(row, 1), f"{t}/tmp{name * 8}.parquet")
+            write(lake.load(), t)
+
+    call("a", "b")
+    with pytest.raises(lockstep.Refused, match="still has them"):
+        call("d", "c")
+
+
 def test_an_input_that_is_replaced_after_the_job_is_not_taken_for_the_jobs(lake, monkeypatch):
     pq.write_table(ROWS, "t.parquet")
-    describe = _retries.describe_job
+    describe, later = _retries.describe_job, pa.table({"k": [-1], "night": ["a"]})  # An empty partition would end the doubt.
     with monkeypatch.context() as late:
-        late.setattr(_retries, "describe_job", lambda *job, **how: pq.write_table(OTHER, "t.parquet") or describe(*job, **how))
+        late.setattr(_retries, "describe_job", lambda *job, **how: pq.write_table(later, "t.parquet") or describe(*job, **how))
         write(lake.load(), "t.parquet")
     write(lake.load(), "t.parquet")
     assert held(lake) == [-1, 1, 2]

@@ -51,10 +51,11 @@ def describe_job(location: str, job: str, by_content: bool) -> str:
 
 
 def _without_drawn_names(arguments: bytes, versions: list[tuple[str, str]]) -> tuple[bytes, list[tuple[str, str]]]:
-    """Numbers them as they come in the arguments, so that two tables cannot change places."""
+    """Numbers them as they come in the arguments, so that two tables cannot change places. Those within a table need none."""
     text = arguments.decode(errors="surrogateescape")
-    drawn = dict.fromkeys(found for name, _ in versions for found in DRAWN_NAME.findall(name))
-    numbers = {name: f"tmp{i}" for i, name in enumerate(sorted(drawn, key=text.find))}
+    numbers = {found: "tmp" for name, _ in versions for found in DRAWN_NAME.findall(name)}
+    given = dict.fromkeys(found for found in DRAWN_NAME.findall(text) if found in numbers)
+    numbers |= {name: f"tmp{i}" for i, name in enumerate(given)}
 
     def numbered(text: str) -> str:
         return DRAWN_NAME.sub(lambda found: numbers.get(found[0], found[0]), text)
