@@ -34,10 +34,10 @@ This costs an overwrite on S3 a request for each earlier file, all at once, afte
 
 **MinIO behind a proxy** that replaces `Server`, as it is usually run, got no trial, and lost two of three earlier files. It is now known by the ids of the job's uploads, which are checked just before. The earlier output then stayed whole.
 
-**Locks.** We had listed them as open, and then ran a legal hold and a retention on one file. On MinIO the overwrite succeeds, since a delete only adds a marker. On versitygw the trial is denied, and the earlier output stays whole.
+**Locks.** We had listed them as open, and then ran a legal hold and a retention on one file. On MinIO and SeaweedFS 4.18 the overwrite succeeds, since a delete only adds a marker. On versitygw the trial is denied, and the earlier output stays whole.
 That run also showed [a bug in buckets with versions](overwrite-in-a-versioned-bucket-leaves-no-success.md).
 
-**What is left.** A policy that changes during the swap, and a server that takes neither trial. No request asks whether a delete would be carried out, and a delete cannot be undone.
+**What is left.** A policy that changes during the swap, and a server that takes neither trial. We know of none: SeaweedFS 4.18 also showed its policy on one file. No request asks whether a delete would be carried out, and a delete cannot be undone.
 The new files are all there by then, and the same command finishes the swap once it may. `TestGapARemovalThatNoTrialShowsToBeDeniedLeavesAnOverwriteHalfDone` shows it.
 
 **Cost.** In a directory, three operations for each folder, and three looks for each file.

@@ -2,7 +2,7 @@
 
 `--overwrite` swapped the files and then failed with "the request's condition does not hold". The location had no `_SUCCESS`, and every repeat failed alike.
 
-**Found by** a test of [locked files](overwrite-destroys-half-of-a-protected-output.md) on versitygw 1.8.0 with `--versioning-dir`. It takes no lock. MinIO is not affected.
+**Found by** a test of [locked files](overwrite-destroys-half-of-a-protected-output.md) on versitygw 1.8.0 with `--versioning-dir`. It takes no lock. MinIO and SeaweedFS 4.18 are not affected.
 
 **Cause.** That server keeps the ETag of an object that has become a delete marker, and judges `If-None-Match` by it. So a key that was deleted cannot be created again, and `_SUCCESS` is such a key.
 
