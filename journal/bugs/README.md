@@ -287,6 +287,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [handover-lost-with-its-coordinator](handover-lost-with-its-coordinator.md): A report did not count handovers that began just before their coordinator was lost.
 - [hang-timeout-forbids-resume](hang-timeout-forbids-resume.md): A Python job that failed for its `--hang-timeout` could not be resumed with a longer one.
 - [hangup-leaves-a-launchers-jobs-queued](hangup-leaves-a-launchers-jobs-queued.md): After SIGHUP or SIGKILL of `lockstep`, the example `sbatch-worker.sh` cancelled none of its jobs.
+- [harmless-goroutines-fail-a-job](harmless-goroutines-fail-a-job.md): A Go step that left a stopped ticker's loop, an idle pool or a debug server failed its job after 10 s if anything kept its `Round`.
 - [header-with-a-hash-is-dropped-and-a-row-lost](header-with-a-hash-is-dropped-and-a-row-lost.md): A header such as `# chrom,pos` or `#id` was taken for a comment, and the first row for the header.
 - [healthy_workers_replaced](healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
 - [heartbeats-in-pairs-cost-healthy-workers](heartbeats-in-pairs-cost-healthy-workers.md): Workers that were slow alike were replaced, because their heartbeats came in pairs or their lag was old.
