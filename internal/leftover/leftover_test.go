@@ -134,7 +134,7 @@ func TestGoroutinesThatCanMakeNoResultDoNotFailAStep(t *testing.T) {
 		},
 		"a library's, and the round is kept": func(_ context.Context, r *round) {
 			kept = r
-			go io.Copy(io.Discard, reader) //nolint:errcheck // A function around it would be the program's.
+			go io.Copy(io.Discard, reader) // A function around it would be the program's.
 		},
 	} {
 		if err := stepped(t.Context(), step).Await(t.Context(), false, time.Minute); err != nil {
