@@ -20,7 +20,7 @@ import (
 
 const (
 	// startGrace is how long after the last worker came the next is waited for, if most are there. It
-	// spans all but the slowest cold starts. For a rank that the quota has refused it is quotaGrace.
+	// spans all but the slowest cold starts. It is quotaGrace for a rank that the quota has refused, or whose first worker may be stuck behind a choked gateway.
 	startGrace, quotaGrace = 2 * time.Second, 500 * time.Millisecond
 	// successorGrace is how long a lost worker's rank is not closed. If its successor
 	// comes by then, the next round has one more worker.
@@ -81,7 +81,7 @@ func (m *Machine) isOverdue(s *rankState, lastCame time.Duration) bool {
 	switch {
 	case !s.awaitsWorker():
 		return false
-	case s.throttled:
+	case s.throttled, s.latest == 0 && m.gateways.anyChoked:
 		grace = quotaGrace
 	case 2*m.held > len(m.ranks):
 		grace = startGrace
@@ -93,6 +93,7 @@ func (s *rankState) isMissing() bool { return s.absent || s.silent || s.choked }
 
 // callRoll finds the ranks that are absent, and the workers that are silent or choked.
 func (m *Machine) callRoll() {
+	m.gateways.anyChoked = false
 	for r := range wire.Rank(len(m.ranks)) {
 		m.noteChoked(r)
 	}

@@ -19,7 +19,7 @@ import (
 const (
 	// A gateway is choked once its workers have moved under chokedShare of what the median worker has. It has recovered at twice that.
 	chokedShare = 0.25
-	// That must last for chokedAfter, and for chokedWorkerTime in the sum of its workers, since a few may only have met a stall of the store.
+	// That must last for chokedAfter, or half as long at half that share, and for chokedWorkerTime in the sum of its workers, since a few may only have met a stall of the store.
 	chokedAfter, chokedWorkerTime = 1500 * time.Millisecond, 8 * time.Second
 	// rateMemory is the time over which a rate is averaged. Uploads leave in bursts.
 	rateMemory = 2 * time.Second
@@ -44,6 +44,8 @@ type gateways struct {
 	// usual is the median worker's rate. So many workers are far below it, and so many are not.
 	usual      float64
 	low, sound int
+	// anyChoked says that some rank is missing for that reason.
+	anyChoked bool
 }
 
 type gateway struct {
@@ -81,7 +83,11 @@ func (g *gateway) judge(usual float64, span, now time.Duration) {
 		g.lowFor, g.choked = 0, g.choked && g.rate < 2*chokedShare*usual
 	case g.isWanted():
 		g.lowFor, g.lowAt = g.lowFor+span, now
-		g.choked = g.choked || g.lowFor >= max(chokedAfter, chokedWorkerTime/time.Duration(g.workers))
+		after := chokedAfter
+		if g.rate < chokedShare/2*usual {
+			after /= 2
+		}
+		g.choked = g.choked || g.lowFor >= max(after, chokedWorkerTime/time.Duration(g.workers))
 		g.crowded = g.crowded || g.workers >= crowd
 	default: // Workers that compute for long also move little, and now and then wait.
 		g.lowFor = max(g.lowFor-span, 0)
@@ -126,6 +132,7 @@ func (m *Machine) noteChoked(r wire.Rank) {
 		m.record(event.Event{Kind: event.Choked, Rank: r, Incarnation: s.incarnation,
 			Reason: fmt.Sprintf("the workers at %v move %.0f kB/s each, and most others at least %.0f", s.address, g.rate/1e3, m.gateways.usual/1e3)})
 	}
+	m.gateways.anyChoked = m.gateways.anyChoked || s.choked
 	m.detector.Excuse(r, m.mayLeaveBehind(s))
 }
 

@@ -21,6 +21,8 @@ type swarm struct {
 	moved []int64
 	// noRoute has the neighbours that some ranks cannot reach.
 	noRoute map[int]wire.Rank
+	// unheard are the ranks whose heartbeats do not arrive.
+	unheard []wire.Rank
 }
 
 const swarmGateways = 10
@@ -37,7 +39,7 @@ func newSwarm(t *testing.T, perGateway int) swarm {
 func newEmptySwarm(t *testing.T, perGateway int) swarm {
 	t.Helper()
 	ranks := swarmGateways * perGateway
-	s := swarm{newEmptyHarness(t, ranks).needing(1), make([]int64, ranks), nil}
+	s := swarm{harness: newEmptyHarness(t, ranks).needing(1), moved: make([]int64, ranks)}
 	s.config.Lifetime, s.config.NewDealer = time.Hour, func(*joblog.Plan, bool) Dealer { return nil }
 	return s
 }
@@ -72,7 +74,9 @@ func (s swarm) run(d time.Duration, l load) (missing []wire.Rank) {
 			if other, ok := s.noRoute[r]; ok {
 				heartbeat.Routes.Unreachable = []wire.Peer{{Rank: other, Incarnation: s.ranks[other].incarnation}}
 			}
-			s.Message(Conn(r+1), control.Up{Heartbeat: heartbeat})
+			if !slices.Contains(s.unheard, wire.Rank(r)) {
+				s.Message(Conn(r+1), control.Up{Heartbeat: heartbeat})
+			}
 		}
 	}
 	for r := range wire.Rank(len(s.ranks)) {
@@ -163,17 +167,39 @@ func TestASuccessorBehindAChokedGatewayIsMissingFromTheStart(t *testing.T) {
 	}
 }
 
-func TestWorkersThatTrickleThroughAChokedGatewayDoNotPutOffTheWaitForTheRest(t *testing.T) {
+func TestFirstWorkersThatMayBeStuckBehindAChokedGatewayAreNotWaitedFor(t *testing.T) {
 	s := newEmptySwarm(t, 12)
 	for r := range wire.Rank(len(s.ranks)) {
-		if s.Launched(r, nil); r < 90 || r%swarmGateways > 0 {
+		if s.Launched(r, nil); r < 100 || r%swarmGateways > 0 {
 			s.come(r)
 		}
 	}
-	s.run(startGrace-TickInterval, firstAt(1, 0.1))
-	s.come(90)
+	if missing := s.run(chokedAfter/2-TickInterval, firstAt(1, 0.1)); missing != nil {
+		t.Fatalf("%v are missing at once", missing)
+	}
+	s.come(100)
 	if missing := s.run(2*TickInterval, firstAt(1, 0.1)); len(missing) != 12 {
 		t.Errorf("only %v are missing", missing)
+	}
+}
+
+func TestALargeCrowdIsFoundSoonerTheLessItMoves(t *testing.T) {
+	for share, after := range map[float64]time.Duration{0.1: chokedAfter / 2, 0.2: chokedAfter} {
+		s := newSwarm(t, 12)
+		if missing := s.run(after-TickInterval, firstAt(1, share)); missing != nil {
+			t.Errorf("at %v of the usual rate, %v are missing too soon", share, missing)
+		}
+		if missing := s.run(control.HeartbeatInterval, firstAt(1, share)); len(missing) != 12 {
+			t.Errorf("at %v of the usual rate, only %v are missing", share, missing)
+		}
+	}
+}
+
+func TestWorkersThatHaveYetToBeHeardDoNotPutTheVerdictOff(t *testing.T) {
+	s := newSwarm(t, 6)
+	s.unheard = behindFirstGateway[2:]
+	if missing := s.run(chokedAfter+control.HeartbeatInterval, firstAt(1, 0.1)); !slices.Equal(missing, behindFirstGateway) {
+		t.Errorf("%v are missing", missing)
 	}
 }
 
