@@ -20,7 +20,7 @@ import (
 
 const (
 	// startGrace is how long after the last worker came the next is waited for, if most are there. It
-	// spans all but the slowest cold starts. It is quotaGrace for a rank that the quota has refused, or whose first worker may be stuck behind a choked gateway.
+	// spans all but the slowest cold starts. For a rank that the quota has refused it is quotaGrace.
 	startGrace, quotaGrace = 2 * time.Second, 500 * time.Millisecond
 	// successorGrace is how long a lost worker's rank is not closed. If its successor
 	// comes by then, the next round has one more worker.
@@ -81,8 +81,10 @@ func (m *Machine) isOverdue(s *rankState, lastCame time.Duration) bool {
 	switch {
 	case !s.awaitsWorker():
 		return false
-	case s.throttled, s.latest == 0 && m.gateways.anyChoked:
+	case s.throttled:
 		grace = quotaGrace
+	case s.latest == 0 && m.gateways.anyChoked: // Its first worker is likely to be stuck behind that gateway.
+		grace = startGrace / 2
 	case 2*m.held > len(m.ranks):
 		grace = startGrace
 	}

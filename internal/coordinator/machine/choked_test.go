@@ -178,7 +178,7 @@ func TestFirstWorkersThatMayBeStuckBehindAChokedGatewayAreNotWaitedFor(t *testin
 		t.Fatalf("%v are missing at once", missing)
 	}
 	s.come(100)
-	if missing := s.run(2*TickInterval, firstAt(1, 0.1)); len(missing) != 12 {
+	if missing := s.run(control.HeartbeatInterval, firstAt(1, 0.1)); len(missing) != 12 {
 		t.Errorf("only %v are missing", missing)
 	}
 }

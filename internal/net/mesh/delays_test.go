@@ -46,6 +46,33 @@ func TestFramesThatTookAnAvoidedCornerAreReportedLostOnceTheOtherHasARoute(t *te
 	}
 }
 
+// Rank 0's detour leads by rank 1, whose own corners are 2 and 7.
+func TestADetourIntoAnAbsentCornerIsReportedToItsSender(t *testing.T) {
+	t.Parallel()
+	for _, wasOnlySlow := range []bool{false, true} {
+		j := newJob(t, 9)
+		j.grid = true
+		j.startAll()
+		from, by, to, corners := j.ranks[0], j.ranks[1], j.ranks[8], []wire.Rank{2, 7}
+		from.Avoid([]wire.Rank{2, 6})
+		if wasOnlySlow {
+			by.inbox.postItem(inboxItem{call: func() {
+				for _, r := range corners {
+					by.forwarder.routes.Avoid(r, true)
+				}
+			}})
+		} else {
+			by.Avoid(corners)
+		}
+		from.Send([]wire.Frame{request(from, to)})
+		it.Await(t, to.frames)
+		by.Avoid(corners)
+		if lost := it.Await(t, from.lost); lost != 8 {
+			t.Fatalf("frames for rank %d were reported lost", lost)
+		}
+	}
+}
+
 func TestAFrozenCornerIsLeftAndItsFramesAreReportedLost(t *testing.T) {
 	t.Parallel()
 	j := newJob(t, 9)

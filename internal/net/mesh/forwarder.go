@@ -122,6 +122,11 @@ func (fw *forwarder) route(f routedFrame) {
 	if f.source != nil {
 		next = fw.roster.peers[fw.routes.NextAlong(f.source.peer.axis, f.To.Rank)]
 	}
+	if f.source != nil && f.Kind.IsOfCall() && next.Rank != f.To.Rank && slices.Contains(fw.absent, next.Rank) {
+		// Only its sender can take a detour, and it chose this one before it knew.
+		fw.unreported = append(fw.unreported, flow{f.From.Rank, f.To.Rank})
+		fw.lossTimer.setBy(fw.now + checkInterval)
+	}
 	if fw.overflow.takes(next, &f) {
 		fw.store(f)
 		return
@@ -291,6 +296,17 @@ func (fw *forwarder) routeIsSlow(p *peer) {
 	fw.unreported = append(fw.unreported, flow{fw.roster.self.Rank, p.Rank})
 	fw.divert(fw.routes.best(p), func(f flow) bool { return f.to == p.Rank || fw.roster.corners() != nil })
 	fw.lossTimer.setBy(fw.now)
+}
+
+// setAbsent takes the coordinator's word. A corner that was only slow may have been given frames by detours, whose senders now know better.
+func (fw *forwarder) setAbsent(ranks []wire.Rank) {
+	for _, r := range ranks {
+		if !slices.Contains(fw.absent, r) {
+			fw.routes.Avoid(r, false) // so that it is news
+		}
+	}
+	fw.absent = ranks
+	fw.avoid()
 }
 
 // avoid keeps frames away from the corners that are absent or slow now. What such a corner has been given for others counts as lost.

@@ -171,10 +171,7 @@ func (m *Mesh) Fence(peer wire.Peer) {
 // Avoid names all the ranks that are absent now. Frames for others go around them, and may overtake earlier ones.
 func (m *Mesh) Avoid(ranks []wire.Rank) {
 	ranks = slices.Clone(ranks)
-	m.inbox.postItem(inboxItem{call: func() {
-		m.forwarder.absent = ranks
-		m.forwarder.avoid()
-	}})
+	m.inbox.postItem(inboxItem{call: func() { m.forwarder.setAbsent(ranks) }})
 }
 
 // Probe says whether the mesh should measure its network, for Report.Loss.
