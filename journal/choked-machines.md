@@ -20,7 +20,7 @@ We expected the corners to be the cause. Before building anything, we told the j
 | **The coordinator calls them missing, from the 4th second** | 56 |
 
 So the guess was wrong: corners were about a quarter of the loss. (Rounds then ended after a minute, which added a second one to the slower runs.) But the engine already does all that is needed for a rank that is *missing*. The mesh routes around it and waits for no link to it,
-askers turn to second servers at once, the dealer gives its rows to others, and the next plan leaves it out. Only the verdict was lacking. The workers stay, and what they finish still counts.
+askers turn to second servers at once, the dealer gives its rows to others, and the next plan leaves it out. Only the verdict was lacking. The workers stay while others work, and what they finish still counts.
 
 ## How to tell
 
@@ -49,8 +49,59 @@ The address is that of the connection to the coordinator, since a choked worker 
 The times count from the takeover, and workers begin to read about 2 s after it. No sound machine was called choked in any run.
 `bench/run congested:starved`, with its two workers held to a tenth, took 115 and 116 s for 127. Those have a gateway each.
 
+## A short job on quick links
+
+On 1,000 real workers, that rule left 51 and 43 s for a clean 12. All rows were written after 16 s. The round then waited 31 s for the choked ranks, of which 5 to 7 were replaced as cut off, on the same machine.
+The stand-in had hidden this: its job was long, its sound links were slow, and its queues were short.
+
+`bench/slow-machine --machines 34 --per-machine 6 --mbit 50 --queue 3 --dilation 6 --slow 5` shows the same, down to five ranks that are cut off. All runs were verified. Other tests shared the machine.
+
+| Each row adds to the last | Seconds | Found after |
+|---|--:|--:|
+| The rule above (8de52a60) | 24.3 | 3.0 |
+| **The round is saved without them, once all others have finished** (27f41225) | 7.1, 10.2 | 3.0, 3.0 |
+| Frames that took an avoided corner for want of another are reported lost (d7ce6b6c) | 7.5, 7.6, 8.3 | 3.0, 3.0, 3.9 |
+| Only workers that are heard from count in the verdict (180fe4d9) | 8.6, under a profiler | 2.5 |
+| **Ranks whose first worker has yet to come are soon absent too** (c64ebeab) | 6.8, and 6.9 with another machine | 2.5, 2.5 |
+| The detour's loss, below, and a second in place of half for those ranks (44053071) | **6.8, 6.4, 6.6** | 2.6, 2.1, 2.2 |
+| No machine is slow | 5.5, 5.2 | |
+
+With queues of 0.1 and 12 s, c64ebeab took 6.7 and 7.5.
+
+We expected most from an earlier verdict, and by itself it gained nothing. Some of the machine's workers were still stuck before their admission, so they had no address and were not missing.
+Detours led into their ranks. The sound ranks that took those were found slow and got second servers, which doubled the work of standing in.
+
+### With 1,000 ranks
+
+We ran 1,000 workers on 34 hosts in time that was slowed 30 times, with a sixteenth of the rows and 7.5 Mbit/s for the eighth host. Its ranks are then where they were on the real machines, in two columns.
+
+| Single runs, verified | Seconds | Last table built | Verdicts on sound ranks |
+|---|--:|--:|--:|
+| c64ebeab | 9.6 | 5.0 | 91 |
+| **[Detours into an absent corner are reported lost](bugs/a-detour-into-a-choked-corner-is-not-reported.md)** (44053071) | 8.6 | 3.4 | 7 |
+| No machine is slow | 8.2 | 2.8 | |
+| 44053071 without cold starts | 8.2 | 2.9 | 0 |
+
+The machine was found after 1.3 s, since a crowd at under an eighth of the usual rate needs only half the time. That spares one or two heartbeats, and needs over seven workers on a machine.
+These runs understate the cost: the table was so small that an owner had one bucket and one second server, and cores were ample.
+
+### Changes that we did not time by themselves
+
+They close waits that we found by reading. Each has a test.
+
+- [Only a program that deals its work](bugs/healthy-workers-of-a-program-are-dismissed-as-choked.md) has workers left behind. To the log that is a death: they are barred before their ranks are closed, and only their seals count.
+- Such a worker is not replaced for a missing route, and nor is its neighbour. A successor at its address is missing from the start.
+- After about 10 s, the frames for a choked rank go through the store. That latency made every deal and every wait longer. It now counts only for ranks that are not missing.
+- A committed job does not wait its last second for choked workers to leave.
+
+We also wrote a loop in which second servers began their copies as soon as an owner was missing, and dropped it untimed. The first wave is waiting for that owner by then, and asks them at once.
+
 ## What stands in the way
 
 - **The sound machines have a sixteenth more to do,** and read about 200 MB more for second copies, of 800. Their links still idle for 2 to 3 s while a few second makers each read a whole piece.
+- **Where cores are the limit, calls are the cost.** A missing owner has 16 second servers, which each ask every maker and are asked in every wave. So 3% of the ranks add half to the data frames: 384,000 for 250,000 among 204 workers, with a quarter to two fifths more CPU time.
+  Fewer second servers would each load more after a death. That was not tried.
+- Leaving workers behind takes about 0.45 s: their grace, and an entry of the log that bars them.
+- In a later round their successors start on the same machine, and may be left behind again. We have timed that rule only in jobs of one round.
 - **A shuffle's round of samples and its first pass wait for the verdict,** which is long in a job of 19 s.
 - Nothing is found while a machine asks nothing of the store, nor where all workers call from one address, nor above a quarter of the usual rate. Askers and pings then work as before.
