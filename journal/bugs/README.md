@@ -106,6 +106,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [cut-replies-withdraw-saved-rounds](cut-replies-withdraw-saved-rounds.md): A reply that broke off was taken for a checkpoint that was cut short, and a saved round was withdrawn.
 - [damaged-claim-loses-saved-rounds](damaged-claim-loses-saved-rounds.md): If a stopped job's claim was lost, or a digit of its id changed, the same command began again without a word and deleted the sound log.
 - [damaged-decimal-scale](damaged-decimal-scale.md): A decimal with a damaged scale crashed the coordinator or hung the command.
+- [damaged-first-entry-doubles-a-retry](damaged-first-entry-doubles-a-retry.md): Python read a job's first log entry without its hash or its copy, so one changed byte hid an append from its retry.
 - [damaged-inventory-blocks-a-location](damaged-inventory-blocks-a-location.md): One damaged copy of an inventory failed a committed job, and every later command in its location.
 - [damaged-map-is-passed-on](damaged-map-is-passed-on.md): A map with more keys than values went through the join into an output that pyarrow could not read.
 - [damaged-output-is-read-by-the-next-job](damaged-output-is-read-by-the-next-job.md): One flipped bit in the statistics of an output's footer made the next job skip a row group, and count none of 50,000 rows.
@@ -289,6 +290,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [hangup-leaves-a-launchers-jobs-queued](hangup-leaves-a-launchers-jobs-queued.md): After SIGHUP or SIGKILL of `lockstep`, the example `sbatch-worker.sh` cancelled none of its jobs.
 - [harmless-goroutines-fail-a-job](harmless-goroutines-fail-a-job.md): A Go step that left a stopped ticker's loop, an idle pool or a debug server failed its job after 10 s if anything kept its `Round`.
 - [header-with-a-hash-is-dropped-and-a-row-lost](header-with-a-hash-is-dropped-and-a-row-lost.md): A header such as `# chrom,pos` or `#id` was taken for a comment, and the first row for the header.
+- [healthy-workers-of-a-program-are-dismissed-as-choked](healthy-workers-of-a-program-are-dismissed-as-choked.md): An elastic Go program lost the work of three sound workers that shared a gateway and had the last chores of a round.
 - [healthy_workers_replaced](healthy_workers_replaced.md): The simulator allowed one wrong verdict on a straggler in 250 seeds.
 - [heartbeats-in-pairs-cost-healthy-workers](heartbeats-in-pairs-cost-healthy-workers.md): Workers that were slow alike were replaced, because their heartbeats came in pairs or their lag was old.
 - [heavy-key-with-a-condition-fails](heavy-key-with-a-condition-fails.md): An inner join by shuffle with a condition and a heavy build key did all its work and then failed its own count, in every run.
@@ -547,6 +549,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [overwrite-from-live-files-blanks-the-partition](overwrite-from-live-files-blanks-the-partition.md): A Delta table that was overwritten from a dataset of its live files lost every value of its partition column.
 - [overwrite-from-memory-drops-a-commit](overwrite-from-memory-drops-a-commit.md): A caller read a table into memory and overwrote it from those rows, and another writer's commit in between was lost with no error.
 - [overwrite-from-own-files-drops-an-append](overwrite-from-own-files-drops-an-append.md): A job that read a list of a table's files and then overwrote the table removed the rows that another writer had committed meanwhile.
+- [overwrite-in-a-versioned-bucket-leaves-no-success](overwrite-in-a-versioned-bucket-leaves-no-success.md): `--overwrite` swapped the files and then failed with "the request's condition does not hold".
 - [overwrite-needs-permission-to-abort](overwrite-needs-permission-to-abort.md): On versitygw, `--overwrite` failed with credentials that may not abort uploads.
 - [overwrite-of-a-linked-copy-takes-the-original](overwrite-of-a-linked-copy-takes-the-original.md): A job in a directory of symbolic links to another output wrote its claim into that output, which then counted as failed.
 - [overwrite-replaces-a-restored-volume](overwrite-replaces-a-restored-volume.md): An `--overwrite` that was still starting replaced the output on a volume that had been mounted in its location's place.
@@ -693,6 +696,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [retried-append-doubles-its-rows](retried-append-doubles-its-rows.md): A script with no `txn` was killed as its commit landed, and its scheduler's retry appended every row again.
 - [retried-txn-reads-a-stream-twice-and-commits-no-rows](retried-txn-reads-a-stream-twice-and-commits-no-rows.md): A call that ran the command twice read a DuckDB relation over a stream twice, and committed the second, empty reading under its `txn`.
 - [retry-doubles-an-answer-that-has-an-interval](retry-doubles-an-answer-that-has-an-interval.md): A retried append with no `txn` doubled its rows if its input was an `Answer` that it had computed again, and that has a type which Arrow lacks.
+- [retry-doubles-rows-that-are-not-compared](retry-doubles-rows-that-are-not-compared.md): After another writer's overwrite, a retried append doubled its rows if a column had a name such as `sample id` on Iceberg, or if all were nested.
 - [rewrite-needs-three-times-the-output](rewrite-needs-three-times-the-output.md): While a Python job's files were rewritten, its location held three times the output, where the documents asked for twice.
 - [rewrite-of-an-output-kills-workers](rewrite-of-an-output-kills-workers.md): A file of categories that had to become plain text was converted all at once, which killed three workers for their memory and failed the job.
 - [rewrite-of-an-output-outlasts-a-life](rewrite-of-an-output-outlasts-a-life.md): The files of all of a Python job's rounds were rewritten in a single round, so a long job failed after its last step and could not be resumed.
