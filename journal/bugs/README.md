@@ -703,6 +703,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [rewrite-of-repeated-text-kills-workers](rewrite-of-repeated-text-kills-workers.md): Giving one schema to a file with a million copies of a long string killed three workers for their memory, though `08eb69c1` committed that job.
 - [rewrite-scrambles-the-order-of-files](rewrite-scrambles-the-order-of-files.md): A rank's eleventh file of a round sorted before its third, so a Python job whose files were rewritten in one schema committed its sorted rows out of order.
 - [rewrite-with-the-old-time-and-no-etag](rewrite-with-the-old-time-and-no-etag.md): On a server that has no ETag for it, an input that was replaced by another of the same size and time passed for the old one.
+- [right-loops-fail-the-check-of-keys](right-loops-fail-the-check-of-keys.md): A Python job failed for keys in different orders though they named no result, and each step parsed its whole program.
 - [rollback-at-a-write-leaves-a-gap-in-the-log](rollback-at-a-write-leaves-a-gap-in-the-log.md): A store that went back to an earlier state between a coordinator's check of the log and its next write got the next command refused.
 - [rollback-missing-from-the-events](rollback-missing-from-the-events.md): The events could show saved rounds run again with no rollback to explain it.
 - [rollback_with_a_changed_plan](rollback_with_a_changed_plan.md): A Plan that changed what it was given changed the plan that a rollback ran.

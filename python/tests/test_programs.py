@@ -352,6 +352,51 @@ def test_a_loop_may_go_in_a_rank_s_own_order_if_no_key_names_its_result(run):
     run(program, workers=2)
 
 
+@pytest.mark.parametrize(
+    "loop",
+    [
+        'for k, n in r.all_reduce(counts, "sum").items(): got[k] = n',
+        'got = {k: n for k, n in r.all_reduce(counts, "sum").items()}',
+        'for k, n in counts.items(): rows = [k] * n; table = pa.table({"k": rows}); r.write(r.shuffle(table, by="k"))',
+        'for k in counts: print(k); n = r.all_reduce(counts[k], "sum"); logging.info("%s", k); assert n == 2, k',
+        "for k in counts: got[k] = r.all_gather(counts)[0][k]",
+        'for k in "ab": exec("y = 2"); got[k] = r.all_reduce(1, "sum"); assert sys.version_info >= (3, 13) or eval("y")',
+        'for k in [memoryview(bytearray(1))]: mock.MagicMock()[k] = r.all_reduce(1, "sum")',
+    ],
+)
+def test_keys_in_different_orders_fail_no_job_whose_results_they_do_not_name(run, loop):
+    program = f"""
+        import collections, logging, sys, pyarrow as pa
+        from unittest import mock
+        def step(r):
+            for chunk in ["ab", "ba"] if r.rank else ["ba", "ab"]:
+                counts, got = collections.Counter(), {{}}
+                for k in chunk: counts[k] += 1
+                {loop}
+        """
+    run(program, workers=2)
+
+
+def test_a_collective_parses_no_more_of_its_program_than_the_function_that_calls_it(run):
+    program = """
+        import sys
+        OTHER = "before"
+        def step(r):
+            parsed, sums = [], {}
+            sys.addaudithook(lambda event, args: event == "compile" and parsed.append(str(args[0])))
+            for k in "ab": sums[k] = r.all_reduce(1, "sum")
+            assert parsed and not any("other".upper() in source for source in parsed)
+        OTHER = "after"
+        """
+    run(program, workers=1)
+
+
+def test_keys_in_different_orders_are_noticed_around_text_that_is_not_indented(run):
+    loop = 'for k in counts: sums[k] = r.all_reduce(counts[k], """\n        sum""".strip())'
+    with pytest.raises(lockstep.Failed, match="same values of `k` in different orders"):
+        run(KEYS_IN_TWO_ORDERS % ('"ab"', loop))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_equal_collectives_in_different_orders_are_not_mixed(run):
     """They are, as in MPI: a right program may make the very same calls."""
