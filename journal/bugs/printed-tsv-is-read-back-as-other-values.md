@@ -25,6 +25,7 @@ Valid both ways is just when the reader asks. So where nothing in the sample spe
 **That refused sound files.** A review wrote 14 kinds of raw values, early and late in a file, and 17 of the 28 files were refused. `t`, `n` and `r` begin `tumor`, `normal`, `temp` and `runs`, so `data\tumor.bam` and `\\nas\runs` have only escapes, as has JSON with `\n`.
 Now a value does not ask if it is a path of Windows or JSON, and would be neither once undone. That is judged for each value, and never for the table: one false sign there would keep a true dump's escapes.
 Four of those files still ask: `LAB\tom`, `$\nu$` and `see C:\temp`, with no other backslash in the sample. The price is that a printed value such as `data`, a tab and `umor.bam` is again read with its escape.
+Judging a value takes time too: a column of 4 million such paths took 0.9 s on two workers, and one of such JSON 1.2 s, where both took 0.2 s with 0.2.0. Other backslashes cost nothing, and `escape=none` spares it.
 
 **Test.** `TestWhatIsPrintedIsReadBackAsItsRows`, `TestQuotesAndEscapesAreUndone`, `TestALateCellThatContradictsGuessedQuotesFails`, `TestTextThatMayBeADumpWithNoNullInItsSampleAsks`, `test_printed_tsv_with_no_null_asks_before_it_is_read_back`.
 

@@ -17,6 +17,6 @@ On a server that has no ETag for it, an input that was replaced by another of th
 **Since then.** A job with such an input is resumed or reported [only by its run id](../the-caller-names-the-run.md): `TestOnlyTheSameRunIDReportsAJoinOfAFileWithoutAnETag`.
 
 **Python programs.** Their inputs need not be Parquet, and were still known by size and time, so a step that opened one itself mixed two versions. Each look at the inputs, before the job and after a round, now hashes the last 64 KiB of such an object.
-That costs the coordinator a request for each of them in each round. `test_an_object_with_no_etag_is_not_known_by_its_size_and_time_alone`.
+That costs the coordinator a request for each of them in each round: twenty empty rounds on 2,000 such files of 70 kB took 9.7 s on a local server, and 1.4 s before. `test_an_object_with_no_etag_is_not_known_by_its_size_and_time_alone`.
 
 **Limit.** Within one run, a rewrite that also keeps the footer, with every chunk's size and bounds, or those 64 KiB, still passes: `TestGapAFileWithoutAnETagCanChangeBehindItsFooter`. Any byte that is not read may be the one that changed, so only reading all of them can tell, which is the try above.

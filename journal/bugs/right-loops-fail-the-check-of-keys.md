@@ -18,6 +18,8 @@ Now a step parses only the function or class around the call, and they take 7.3 
 **Rejected.** Counting a key only where it meets the result in one statement would miss `names.append(k)` beside `sums.append(r.all_reduce(n, "sum"))`.
 
 **The price.** A wrong loop is no longer caught if its key only reaches a message, or is kept only within the call's argument.
-A right loop still fails if its ranks have the same text keys in different orders and keep them for another purpose, as in `done.append(chrom)`. The message says to sort them.
 
 **Tests.** `test_keys_in_different_orders_fail_no_job_whose_results_they_do_not_name`, `test_a_collective_parses_no_more_of_its_program_than_the_function_that_calls_it`.
+
+**Still open,** and expected to fail: `test_a_right_loop_may_keep_its_keys_in_a_rank_s_own_order`. A right loop fails if its ranks have the same text keys in different orders and keep them for another purpose, as in `done.append(chrom)`.
+That looks just like the wrong loop with two lists. The message says to sort the keys.

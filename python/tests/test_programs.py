@@ -377,6 +377,11 @@ def test_keys_in_different_orders_fail_no_job_whose_results_they_do_not_name(run
     run(program, workers=2)
 
 
+@pytest.mark.xfail(strict=True, raises=lockstep.Failed, reason="a known issue")
+def test_a_right_loop_may_keep_its_keys_in_a_rank_s_own_order(run):
+    run(KEYS_IN_TWO_ORDERS % ('"ab"', 'for k in counts: sums[0] = sums.get(0, 0) + r.all_reduce(counts[k], "sum"); keys += [k]'))
+
+
 def test_a_collective_parses_no_more_of_its_program_than_the_function_that_calls_it(run):
     program = """
         import sys
