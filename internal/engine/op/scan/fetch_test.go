@@ -219,33 +219,35 @@ func TestReadingAheadGivesWayToAFillWhoseInputIsOverdue(t *testing.T) {
 	<-b.arrived // beside the last one, which is overdue
 }
 
-func TestAfterAFillWithASlowInputTwoRequestsGoTogetherUntilOneKeepsItsPace(t *testing.T) {
-	b, in := newBucket(t, 8), make(chan struct{})
-	ctx, f := store.WithClient(t.Context(), b.client), Fetcher{Room: 8 * b.size, LinkRate: 4 * b.size}
+func TestAfterAFillWithASlowInputTwoRequestsGoTogetherUntilTheyKeepItsPace(t *testing.T) {
+	const files = 16
+	b, in := newBucket(t, files), make(chan struct{})
+	ctx, f := store.WithClient(t.Context(), b.client), Fetcher{Room: files * b.size, LinkRate: 4 * b.size}
 	f.Add(ctx, b.inputs[:1])
 	f.GiveWay(Fill{NearlyIn: make(chan struct{}), In: in})
 	f.Add(ctx, b.inputs[1:])
+	began := time.Now()
 	t.Cleanup(f.Start())
 	end := sync.OnceFunc(func() { close(in) })
 	defer end()
 	b.expect(0)
-	time.Sleep(1500 * time.Millisecond) // Each is due in a third of that.
+	time.Sleep(1600 * time.Millisecond) // Each is due in half a second.
 	close(b.gates[0])
 	b.mustScan(false, b.inputs[0])
-	time.Sleep(100 * time.Millisecond)
 	end()
 	b.expect(1, 2)
-	time.Sleep(2500 * time.Millisecond)
+	time.Sleep(time.Since(began) * 3 / 2)
 	b.expect()
 	close(b.gates[1])
-	b.expect(3) // That one was slower still, so it is the link.
-	close(b.gates[3])
-	close(b.gates[4])
-	for range 3 { // Those two were not, so 5 and 6 join 2.
+	b.expect(3) // That one was slower still, as on a slow link.
+	for _, gate := range b.gates[3 : files-2] {
+		close(gate)
+	}
+	for range files - 4 { // These are not, so the last two are asked for while 2 is still under way.
 		select {
 		case <-b.arrived:
 		case <-time.After(time.Minute):
-			t.Fatal("no third request was added, although the store was what was slow")
+			t.Fatal("no third request was added, although the link has room")
 		}
 	}
 }
