@@ -20,7 +20,7 @@ import (
 
 const (
 	// startGrace is how long after the last worker came the next is waited for, if most are there. It
-	// spans all but the slowest cold starts. For a rank that the quota has refused it is quotaGrace.
+	// spans all but the slowest cold starts. It is quotaGrace for a rank that the quota has refused, or whose first worker may be stuck behind a choked gateway.
 	startGrace, quotaGrace = 2 * time.Second, 500 * time.Millisecond
 	// successorGrace is how long a lost worker's rank is not closed. If its successor
 	// comes by then, the next round has one more worker.
@@ -65,28 +65,42 @@ func (m *Machine) headStart() time.Duration {
 	return m.now - since
 }
 
+// lastCame returns when a rank that was not absent last got a worker. Those of a choked gateway come one by one, and say nothing of the rest.
+func (m *Machine) lastCame() (at time.Duration) {
+	for r := range m.ranks {
+		if s := &m.ranks[r]; !s.choked {
+			at = max(at, s.cameAt)
+		}
+	}
+	return at
+}
+
 // isOverdue reports whether a vacant rank's worker should have come by now.
-func (m *Machine) isOverdue(s *rankState) bool {
+func (m *Machine) isOverdue(s *rankState, lastCame time.Duration) bool {
 	grace := arrivalGrace
 	switch {
 	case !s.awaitsWorker():
 		return false
-	case s.throttled:
+	case s.throttled, s.latest == 0 && m.gateways.anyChoked:
 		grace = quotaGrace
 	case 2*m.held > len(m.ranks):
 		grace = startGrace
 	}
-	return m.now-max(s.wantedAt, m.cameAt) > grace
+	return m.now-max(s.wantedAt, lastCame) > grace
 }
 
 func (s *rankState) isMissing() bool { return s.absent || s.silent || s.choked }
 
-// callRoll finds the ranks that are absent, and the workers that are silent.
+// callRoll finds the ranks that are absent, and the workers that are silent or choked.
 func (m *Machine) callRoll() {
-	missing, quiet := control.NewRankSet(len(m.ranks)), m.detector.Silent()
+	m.gateways.anyChoked = false
+	for r := range wire.Rank(len(m.ranks)) {
+		m.noteChoked(r)
+	}
+	missing, quiet, lastCame := control.NewRankSet(len(m.ranks)), m.detector.Silent(), m.lastCame()
 	for r := range wire.Rank(len(m.ranks)) {
 		s := &m.ranks[r]
-		s.absent = s.absent || m.hasEnough() && m.isOverdue(s)
+		s.absent = s.absent || m.hasEnough() && m.isOverdue(s, lastCame)
 		_, s.silent = slices.BinarySearch(quiet, r)
 		if s.absent && m.mayClose() {
 			m.disownEarlierEpochs(r)

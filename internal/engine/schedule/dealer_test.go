@@ -110,9 +110,9 @@ func TestARoundIsEndedForSlowLinksOnlyIfTheyAreManyAndMuchIsLeft(t *testing.T) {
 		}
 		r := w.newRun(w.plan()).finish()
 		r.take()
-		var relieved plan.Ranges // those that get nothing, or clearly less than the most
+		var relieved plan.Ranges // those that get nothing, or no more than their links are worth
 		for rank, portion := range w.portions {
-			if w.spared.Has(rank) || 2*int(portion) < int(slices.Max(w.portions)) {
+			if w.spared.Has(rank) || c.times*int(portion) < int(slices.Max(w.portions)) {
 				relieved.Add(rank)
 			} else if portion != slices.Max(w.portions) {
 				t.Errorf("%s: the portions are %v", name, w.portions)
@@ -239,7 +239,9 @@ func TestARoundEndsByTheClockAndLosesNoSealedRow(t *testing.T) {
 	for _, life := range []time.Duration{0, 40 * time.Second} {
 		w := evenWorld(t, false)
 		w.tables[skew.Build], w.ranks, w.morsels, w.cost, w.life = nil, 2, 30, 5*time.Second, life
-		w.script = func(r *run) { r.dealer.Timeout = LongestRound } // so that it may not run on
+		if life == 0 {
+			w.script = func(r *run) { r.dealer.Timeout = LongestRound } // so that it may not run on
+		}
 		r := w.newRun(w.plan()).finish()
 		r.take()
 		limit := RoundTime + 2*w.cost
@@ -362,6 +364,20 @@ func TestARoundEndsAlthoughTwoDealersHaveDealtAsTheyBegan(t *testing.T) {
 	}
 }
 
+func TestAPassWhoseFillsAreNotSavedEndsOnceHalfHaveDiedHoweverShortItIs(t *testing.T) {
+	w := evenWorld(t, true)
+	w.ranks = 400
+	w.plan()
+	d, present := NewDealer(w.p, Terms{}), slices.Repeat([]Presence{{Worker: 1}}, w.ranks)
+	d.Deal(0, present)
+	for death := range w.ranks / 2 {
+		present[death].Worker++
+		if d.Deal(time.Duration(1+death)*time.Second, present); d.buckets.savesFills || d.stops != (1+death == w.ranks/2) {
+			t.Fatalf("after %d deaths the round has ended: %v, and saves its fills: %v", 1+death, d.stops, d.buckets.savesFills)
+		}
+	}
+}
+
 func TestOnlyARunOfDeathsEndsAPassThatNoBucketHasTaken(t *testing.T) {
 	for name, c := range map[string]struct {
 		deaths  int
@@ -387,6 +403,20 @@ func TestOnlyARunOfDeathsEndsAPassThatNoBucketHasTaken(t *testing.T) {
 		}
 		if want := c.gap * time.Duration(w.ranks); d.stops != c.ends || c.ends && lasting != want {
 			t.Errorf("%s: the round has ended: %v, and workers are said to last %v", name, d.stops, lasting)
+		}
+	}
+}
+
+func TestTheLatencyOfAMissingWorkerMakesNoDealDearer(t *testing.T) {
+	for _, missing := range []bool{false, true} {
+		p := &Progress{Shape: Shape{NoDeciding: true}}
+		p.Attend(Attendance{Ranks: 2}, [2]Source{groups{}, groups{{Rows: 1}, {Rows: 1}}})
+		p.Plan(Wish{Stages: stages, Reads: [2]bool{skew.Probe: true}, Parts: 1, Morsels: func(_ skew.Side, s split.Span) []split.Span { return []split.Span{s} }})
+		d := NewDealer(p, Terms{})
+		d.Deal(0, []Presence{{Worker: 1}, {Worker: 2, Missing: missing}})
+		must(t, d.Sealed(time.Second, Seal{Rank: 1, Worker: 2, Seal: plan.Seal{Says: plan.Encoded, Latency: 8 * time.Second}}))
+		if cost := d.rows.dealCost(); (cost < 8) != missing {
+			t.Errorf("missing: %v; a deal costs %v s", missing, cost)
 		}
 	}
 }
