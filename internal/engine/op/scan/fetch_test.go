@@ -199,7 +199,7 @@ func TestReadingAheadGivesWayToAFillWhoseInputIsOverdue(t *testing.T) {
 	b, nearlyIn, in := newBucket(t, 6), make(chan struct{}), make(chan struct{})
 	ctx, f := store.WithClient(t.Context(), b.client), Fetcher{Room: 6 * b.size, LinkRate: 4 * b.size}
 	f.Add(ctx, b.inputs[:1])
-	f.GiveWay(Fill{NearlyIn: nearlyIn, In: in})
+	f.GiveWay(Fill{NearlyIn: nearlyIn, In: in, First: b.size})
 	f.Add(ctx, b.inputs[1:])
 	t.Cleanup(f.Start())
 	end := sync.OnceFunc(func() { close(in) })
@@ -208,12 +208,10 @@ func TestReadingAheadGivesWayToAFillWhoseInputIsOverdue(t *testing.T) {
 	time.Sleep(time.Second) // It is due in half of that.
 	b.expect()
 	close(b.gates[0])
+	b.expect(1)
+	close(b.gates[1])
 	b.expect()
 	close(nearlyIn)
-	b.expect(1)
-	time.Sleep(time.Second)
-	b.expect()
-	close(b.gates[1])
 	b.expect(2)
 	end()
 	<-b.arrived // beside the last one, which is overdue
