@@ -126,6 +126,8 @@ Each says what was true when it was written. [docs/](../docs) says what is true 
 - [second-copies-at-scale](second-copies-at-scale.md): on 1,000 workers needless second copies feed on themselves, so they are rationed.
 - [agreeing-who-is-slow](agreeing-who-is-slow.md): a jury of askers must find a rank late before it gets second copies, in place of waits that grew with the ranks.
 - [the-build-comes-first](the-build-comes-first.md): on a link that is slower than told, reading ahead gives way to the build.
+- [two-downloads](two-downloads.md): after the build too, such a link gets only two downloads, and their pace tells it from a slow store.
+- [the-ends-of-a-full-size-run](the-ends-of-a-full-size-run.md): publishing and footers are bound by one machine's cores, and the start by the network, so neither was changed.
 - [links-slower-than-told](links-slower-than-told.md): copies of late owners' buckets slowed the makers that everybody waited for, so the own fill comes first.
 - [merged-requests](merged-requests.md): corners merge small requests, and three loops in which load made more load.
 - [the-tail-of-a-thousand](the-tail-of-a-thousand.md): why the last of 1,000 ranks were late, and what small calls cost.

@@ -47,9 +47,8 @@ Every run was verified. They shared five cores with each other, and repeats diff
 | The clean model | 12.9, 12.9, 12.9, on a quiet machine | 13.2, 12.8 | The same two versions |
 | 16 workers, an early death | 13.3, 13.8 | 13.8, 13.9 | Before votes were sent a quarter of a second ahead, and before the first wave's rule |
 | 16 workers, an early slow link | 14.4, 14.8 | 14.6, 15.2 | The same |
-| LASTRUNS
 
-The drawn order of second makers was not timed by itself.
+The drawn order of second makers was not timed by itself. [A later entry](two-downloads.md#what-it-gains) has the times of all changes together.
 
 ## What lost
 

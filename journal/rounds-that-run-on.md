@@ -8,7 +8,7 @@
 
 | Option | For and against |
 |---|---|
-| A minute, as before | See the table below |
+| A minute, as before | [It costs the congested stand-in about 7 s](#what-it-gains) |
 | Three minutes for every round | The plainest. But a job of an hour would put three times as much at stake in every round |
 | Run on if the pace since the first seal finishes within three minutes | A study's prototype: 112 s for 118 on the congested stand-in. It did not fire with starved workers, since one look at an early pace decides for good |
 | **Rows earn time** | The round may last a minute, and two more times the part of the step's remaining rows that it has sealed or begun. No pace is estimated |
@@ -23,3 +23,12 @@ Four bounds keep what a minute gave:
 - Workers' lives end a round as before.
 
 `TestARoundRunsOnOnlyWhileThatMayFinishItsStep` has each case.
+
+## What it gains
+
+Seconds of verified runs at 21d81eb3, with only `LongestRound` changed.
+
+| | A minute | Running on |
+|---|---|---|
+| The congested stand-in | 103.9, in two rounds | 97.4 and 94.8, in one |
+| With two starved workers | 110.8, in three | 102.5 and 106.2, in two |

@@ -31,6 +31,7 @@ Fetching only one or two waves ahead of the lookup, or never more than one reque
 
 ## What stands in the way of 95 s
 
+[Keeping to two downloads](two-downloads.md) has since gained 3 s.
 In the run of 101 s, the uplink is at least 87% full from 27 to 94 s, but for one sag of 7 s. The rest:
 
 | Seconds | |
