@@ -46,6 +46,10 @@ func TestTheGaugeShowsWhatALinkCarriesWhileItIsWanted(t *testing.T) {
 			l.move(coming, time.Second, link, 0)
 			l.move(going, time.Second, 1e6, 0)
 		}, 1e6},
+		"after a short quick one": {func(l *gaugedLink) {
+			l.move(coming, 200*time.Millisecond, link, 0)
+			l.move(going, time.Second, 1e6, 0)
+		}, 1e6},
 		"a long stall": {func(l *gaugedLink) {
 			began := l.now
 			l.move(coming, time.Second, link, 0)
