@@ -159,7 +159,7 @@ func (d *Dealer) reviewLinks() {
 		return
 	}
 	l.spared, l.portions, l.with, l.without = spared, portions, with, without
-	l.slowFor = max(last.slowFor+passed, d.steadyFor())
+	l.slowFor = max(last.slowFor+passed, d.steadyFor(), pacer.slowFor)
 	l.before = max(d.now-l.slowFor-pacer.gaugedAt, 0)
 	l.lost = d.now - pacer.came - l.before
 	// Where all share a bottleneck, those who get more of it are busy too, and their rates go up and down.
@@ -239,8 +239,9 @@ func (d *Dealer) fit(speeds []speed) (spared plan.Ranges, portions []byte) {
 		}
 	}
 	for i, s := range speeds {
-		switch {
-		case i >= d.Least && (s.usual < good/hopeless || s.high < good/2 && rest <= negligible*all):
+		// Buffers make a very slow link's readings too high, often by half, so its lowest counts.
+		switch isHopeless := s.low < good/hopeless && s.usual < slowRate*good; {
+		case i >= d.Least && (isHopeless || s.high < good/2 && rest <= negligible*all):
 			spared = append(spared, plan.Range{From: s.rank, To: s.rank + 1}) // A slow link takes longest to gauge, so one without a rate is too.
 		case s.high >= alike*good:
 			portions[s.rank] = fullPortion

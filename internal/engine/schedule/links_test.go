@@ -43,6 +43,20 @@ func TestThreeSpeedsOfLinkGetThreePortionsWithinSeconds(t *testing.T) {
 	}
 }
 
+func TestAVerySlowLinkGetsNoPortionForReadingsThatAreTooHigh(t *testing.T) {
+	const ranks = 16
+	readings := 0
+	d := watchLinks(ranks, 10*time.Second, false, func(rank int) float64 {
+		if readings++; rank < 6 {
+			return 1e6
+		}
+		return []float64{0.06e6, 0.11e6, 0.1e6}[(readings-1)/ranks%3]
+	})
+	if !d.regroups || d.links.spared.Len() != ranks-6 {
+		t.Errorf("after %v, the portions are %v", d.now, d.links.portions)
+	}
+}
+
 func TestAFewSlowLinksAreSparedOnlyInALongRound(t *testing.T) {
 	for takes, ends := range map[time.Duration]bool{100 * time.Second: true, 5 * time.Second: false} {
 		d := watchLinks(36, takes, true, func(rank int) float64 { return []float64{0.375e6, 1e6}[min(rank/2, 1)] })
