@@ -55,17 +55,14 @@ func (l *Layout) Given(rank int, buckets plan.Ranges) (given []split.BucketSpan)
 	return given
 }
 
-// Divide cuts each of a rank's ranges into at most n, between the parts that Heirs gives. Other ranks then have another Layout, so they must not ask it for keys.
-func (l *Layout) Divide(rank, n int) {
+// Quarter cuts a rank's ranges at the quarters of their partitions. Other ranks then have another Layout, so they must not ask it for keys.
+func (l *Layout) Quarter(rank int) {
 	var ranges []Range
 	for _, r := range l.Ranges {
-		if r.Owner != rank {
-			ranges = append(ranges, r)
-			continue
-		}
-		parts := l.Heirs(r)
-		for some := range slices.Chunk(parts, (len(parts)+n-1)/n) {
-			r.From, r.To = some[0].From, some[len(some)-1].To
+		for end := r.To; r.From < end; r.From = r.To {
+			if r.Owner == rank {
+				r.To = min(r.From-r.From%place.Quarter+place.Quarter, end)
+			}
 			ranges = append(ranges, r)
 		}
 	}

@@ -145,3 +145,6 @@ func coprime(a, b int) bool {
 	}
 	return a == 1
 }
+
+// Quarter is the buckets of a partition that a successor seals together. No deal of the same work may cross their edges, since seals that overlap in part leave gaps.
+const Quarter = Cut / 4

@@ -97,6 +97,8 @@ type Orders struct {
 	Hasty bool `json:",omitempty"`
 	// SaveFills says that they die so often that a fill's morsels, and the second copies that are fetched of them, are worth saving.
 	SaveFills bool `json:",omitempty"`
+	// Lost comes with SaveFills, and has the ranks whose first workers are missing or gone.
+	Lost Ranges `json:",omitempty"`
 	// Successor says that its rank has had another worker in this round.
 	Successor bool `json:",omitempty"`
 	// Done is for a successor, and has the rank's buckets for which all work of the round is sealed.

@@ -34,7 +34,7 @@ func (s *rankRound) addFills(ctx context.Context) {
 			f := &filler{rankRound: s, at: at}
 			fill := f.describe(ctx)
 			if fill.Successor = s.orders.isSuccessor; w.Action == plan.Filling {
-				fill.Shelf = shelf{s.notes, at, s.orders.when(ctx, savesFills)}
+				fill.Shelf = shelf{s.notes, at, s.orders.when(ctx, savesFills), s.orders}
 			}
 			s.fills[at], f.from = f, exchange.Add(fill)
 		}

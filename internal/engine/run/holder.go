@@ -30,9 +30,9 @@ func (s *rankRound) ownBuckets() *holder {
 	return &holder{rankRound: s, of: s.rank, ranges: s.buckets.Layout.Given(s.rank, plan.Below(s.buckets.Layout.Buckets))}
 }
 
-// A worker that takes over in mid-round may be lost in its turn, and others may have time for some of its buckets. So it seals them in ownParts.
+// A worker that takes over in mid-round may be lost in its turn, and others may have time for some of its buckets. So it seals them by quarters.
 // While one output is uploaded the next is made, which makes mostWriting.
-const ownParts, mostWriting = 4, 2
+const mostWriting = 2
 
 // worksInParts reports whether it does so. No rank asks for keys in such a round.
 func (s *rankRound) worksInParts() bool {

@@ -2,10 +2,12 @@ package run
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 
 	"lockstep"
+	"lockstep/internal/engine/plan"
 	"lockstep/internal/engine/split"
 	"lockstep/store"
 )
@@ -87,8 +89,24 @@ func (n *notes) postBuckets(ctx context.Context, done []byte, object lockstep.Ob
 // A shelf is the shuffle.Shelf of the Filling at some place.
 type shelf struct {
 	*notes
-	at    int
-	inUse <-chan struct{}
+	at     int
+	inUse  <-chan struct{}
+	orders *orders
+}
+
+func (s shelf) Lost(ctx context.Context) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for known, news := plan.Ranges(nil), plan.Ranges(nil); s.orders.await(ctx, func(o *plan.Orders) bool {
+			news = o.Lost.Without(known)
+			return len(news) > 0
+		}); known = known.Union(news) {
+			for rank := range news.All {
+				if !yield(rank) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (s shelf) InUse() <-chan struct{} { return s.inUse }

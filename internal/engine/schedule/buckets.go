@@ -28,6 +28,8 @@ type bucketDealer struct {
 	lostAt, lasting time.Duration
 	// savesFills is as in a plan.Orders. anyLoaded says that some buckets have joined the rows of a Loading.
 	savesFills, anyLoaded bool
+	// lostRanks is a plan.Orders' Lost.
+	lostRanks plan.Ranges
 }
 
 // A lot is the buckets of one owner.
@@ -207,6 +209,8 @@ func (b *bucketDealer) deal() {
 	gone, most := 0, mostDeals
 	if b.rows.at >= 0 {
 		most = math.MaxInt
+	} else if b.dealsQuarters() {
+		most = 1
 	}
 	for rank, w := range b.workers {
 		if len(b.lots[rank].lacking) > 0 && (w.Missing || w.rested) {
@@ -238,13 +242,18 @@ func (b *bucketDealer) deal() {
 	}
 }
 
+// dealsQuarters reports whether many owners' buckets will be dealt, to few helpers. Each deal waits for every maker, so few large ones are then sooner.
+func (b *bucketDealer) dealsQuarters() bool {
+	return b.savesFills && b.progress.Planned.find(plan.Loading) >= 0
+}
+
 // divide cuts an owner's buckets as those do who ask their second servers, and wherever their work differs.
 func (b *bucketDealer) divide(owner int) (parts []*bucketDeal) {
-	p, heir := b.progress, 0
+	p, heir, loads := b.progress, 0, b.progress.Planned.find(plan.Loading) >= 0
 	edges := plan.Edges(p.Planned.Work, p.Set.Undecided)
 	for bucket := range b.served[owner].All {
 		last, second := len(parts)-1, b.servers.Heir(bucket)
-		if last < 0 || parts[last].Buckets.To != int64(bucket) || second != heir || edges[bucket] || bucket%place.Cut == 0 {
+		if last < 0 || parts[last].Buckets.To != int64(bucket) || second != heir && !b.dealsQuarters() || edges[bucket] || bucket%place.Cut == 0 || loads && bucket%place.Quarter == 0 {
 			parts = append(parts, &bucketDeal{Deal: plan.Deal{ID: b.newID(), Share: owner, Buckets: split.BucketSpan{From: int64(bucket)}}})
 		}
 		parts[len(parts)-1].Buckets.To, heir = int64(bucket)+1, second

@@ -37,6 +37,19 @@ func (b *bucketDealer) reviewLosses() {
 	}
 }
 
+// tellLost has the second makers of a round with a Loading begin before they are asked. Beside a Scanning they are asked at once.
+func (b *bucketDealer) tellLost() {
+	if !b.savesFills || b.progress.Planned.find(plan.Loading) < 0 {
+		return
+	}
+	for _, w := range b.workers {
+		if (w.Missing || w.successor) && !b.lostRanks.Has(w.rank) {
+			b.lostRanks = b.lostRanks.Union(plan.Ranges{{From: w.rank, To: w.rank + 1}})
+			b.tellAll()
+		}
+	}
+}
+
 func (b *bucketDealer) sections() (n int) {
 	for _, w := range b.progress.Planned.Work {
 		for i := 0; w.Action == plan.Filling && i < len(w.Makers); i++ {

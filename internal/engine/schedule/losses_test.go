@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/engine/place"
 	"lockstep/internal/engine/plan"
 )
 
@@ -65,6 +66,29 @@ func TestALostWorkersBucketsAreSharedByItsSuccessorAndWhoeverIsThrough(t *testin
 	}
 	if deals := orders[1].Deals; len(deals) != mostDeals || int(deals[0].Buckets.To) != d.served[0][0].To {
 		t.Errorf("the one who is through is dealt %+v", deals)
+	}
+}
+
+// Seals that overlap without being nested would leave gaps in the cover.
+func TestNoDealCrossesASuccessorsQuartersAndManyLossesMakeThemWhole(t *testing.T) {
+	for _, losses := range []int{1, 2} {
+		w := evenWorld(t, true)
+		w.ranks = 7
+		w.plan()
+		d, present := NewDealer(w.p, Terms{}), slices.Repeat([]Presence{{Worker: 1}}, w.ranks)
+		d.Deal(0, present)
+		for rank := range losses {
+			present[rank].Worker++
+		}
+		orders, parts := d.Deal(time.Second, present), d.buckets.divide(0)
+		for _, part := range parts {
+			if part.Buckets.From/place.Quarter != (part.Buckets.To-1)/place.Quarter {
+				t.Errorf("after %d losses, a deal has %v", losses, part.Buckets)
+			}
+		}
+		if lost := orders[w.ranks-1].Lost; len(parts) == 4 != (losses == 2) || lost.Len() != 2*(losses-1) {
+			t.Errorf("after %d losses there are %d deals, and the second makers are told of %v", losses, len(parts), lost)
+		}
 	}
 }
 

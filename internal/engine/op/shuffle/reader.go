@@ -89,8 +89,8 @@ func (f *Filling) Start() {
 		if len(own) > 0 {
 			f.startReader(true, own...)
 			f.makeOffers()
-		} else if f.next != nil {
-			f.cache.running.Go(f.next.Start)
+		} else {
+			f.cache.running.Go(f.afterOwn)
 		}
 		for _, maker := range f.Away {
 			for n := range f.Morsels[maker] {
@@ -100,6 +100,14 @@ func (f *Filling) Start() {
 			}
 		}
 	})
+}
+
+// afterOwn is for when the rank has made its own morsels. It may last until the round ends.
+func (f *Filling) afterOwn() {
+	if f.next != nil {
+		f.next.Start()
+	}
+	f.remakeLost()
 }
 
 // inherit reads another rank's morsel, unless this one has begun to.
@@ -129,8 +137,8 @@ func (f *Filling) startReader(unasked bool, sources ...*source) *reader {
 	}
 	f.readers = append(f.readers, r)
 	f.cache.running.Go(func() {
-		if r.end(r.run(morsels)); unasked && f.next != nil && f.ctx.Err() == nil {
-			f.next.Start()
+		if r.end(r.run(morsels)); unasked && f.ctx.Err() == nil {
+			f.afterOwn()
 		}
 	})
 	return r

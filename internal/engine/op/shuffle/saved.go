@@ -2,6 +2,7 @@ package shuffle
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -17,6 +18,8 @@ import (
 type Shelf interface {
 	// InUse is closed once morsels are worth saving.
 	InUse() <-chan struct{}
+	// Lost yields each rank that has lost a worker while it is in use, until ctx ends.
+	Lost(ctx context.Context) iter.Seq[int]
 	// Put saves the nth of a first maker.
 	Put(ctx context.Context, maker, n int, head []byte, rest [][]byte) error
 	// Find returns its head if one of some ranks has saved it, and otherwise nil. get reads a range of the rest, which has some hash.
@@ -93,6 +96,35 @@ func (f *Filling) save(s *source) {
 	s.isSaved = f.Shelf.Put(f.ctx, s.maker, s.n, lockstep.Encode(head), slices.Concat(pieces...)) == nil
 }
 
+// remakeLost makes the lost morsels of which this rank is the second maker, until the round ends.
+// Successors will need them, and nobody asks for those of a later fill before the first is in.
+func (f *Filling) remakeLost() {
+	if f.Shelf == nil {
+		return
+	}
+	for maker := range f.Shelf.Lost(f.ctx) {
+		for n := range f.Morsels[maker] {
+			if ranks := f.firstMakers(maker, n, 2); !slices.Equal(ranks, []int{maker, f.asker.Rank()}) {
+				continue
+			}
+			if s, err := f.source(maker, n); err == nil && f.findSaved(s) == nil {
+				f.inherit(maker, n)
+			}
+		}
+	}
+}
+
+// firstMakers returns at most so many of a morsel's, in the order in which they are asked.
+func (f *Filling) firstMakers(maker, n, most int) (ranks []int) {
+	makers, morsel := f.makersOf(maker, n)
+	for rank := range makers.Of(morsel) {
+		if ranks = append(ranks, rank); len(ranks) == most {
+			break
+		}
+	}
+	return ranks
+}
+
 // awaitSaved reports whether a request is better answered from the store. To send the pieces while
 // they are saved would double the link's load, and with that the time in which the morsel can be lost.
 func (f *Filling) awaitSaved(ctx context.Context, s *source, q request) bool {
@@ -115,7 +147,7 @@ func (f *Filling) awaitSaved(ctx context.Context, s *source, q request) bool {
 	return s.isSaved
 }
 
-// loadsItself reports whether a fetcher can use saved pieces. It loads all of a partition's, so they must be its own.
+// loadsItself reports whether a fetcher would as soon use saved pieces as ask a live maker. It loads all of a partition's, so they must be its own.
 func (f *Filling) loadsItself(q request) bool {
 	return int(q.Partition) == f.asker.Rank() && f.usesShelf()
 }
@@ -159,14 +191,7 @@ func (f *Filling) findSaved(s *source) *shelved {
 	if found := s.shelved.Load(); found != nil {
 		return found
 	}
-	var ranks []int
-	makers, morsel := f.makersOf(s.maker, s.n)
-	for rank := range makers.Of(morsel) {
-		if ranks = append(ranks, rank); len(ranks) == savers {
-			break
-		}
-	}
-	head, get := f.Shelf.Find(f.ctx, s.maker, s.n, ranks)
+	head, get := f.Shelf.Find(f.ctx, s.maker, s.n, f.firstMakers(s.maker, s.n, savers))
 	saved, err := lockstep.Decode[contents](head)
 	if err != nil || len(saved.Sections) != f.Set.Partitions {
 		return nil
@@ -229,9 +254,9 @@ func (m *made) learn(saved *contents) bool {
 	return true
 }
 
-// restoredPage returns a page of the rank's own partition, if it has the morsel's pieces for that or can load them. That spares another rank's link.
+// restoredPage returns a page, if the rank has the morsel's pieces for that or can load them. That spares another rank's link.
 func (f *Filling) restoredPage(ctx context.Context, q request) (_ page, ok bool, _ error) {
-	if !f.loadsItself(q) {
+	if !f.usesShelf() {
 		return page{}, false, nil
 	}
 	s, err := f.source(int(q.Maker), int(q.N))

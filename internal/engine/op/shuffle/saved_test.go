@@ -3,6 +3,7 @@ package shuffle
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ type shelves struct {
 	inUse   chan struct{}
 	objects sync.Map // of [2][]byte, by saver, maker and number
 	damaged bool
+	lost    []int
 	loaded  atomic.Int64 // sections
 }
 
@@ -29,6 +31,8 @@ type shelf struct {
 }
 
 func (s shelf) InUse() <-chan struct{} { return s.inUse }
+
+func (s shelf) Lost(context.Context) iter.Seq[int] { return slices.Values(s.lost) }
 
 func (s shelf) Put(ctx context.Context, maker, n int, head []byte, rest [][]byte) error {
 	if err := sleep(ctx, 20*time.Millisecond); err != nil {
@@ -99,6 +103,55 @@ func TestAMakerThatSavesItsPiecesDoesNotSendThemToo(t *testing.T) {
 		if w.check(w.finish()); w.shelves.loaded.Load() != ranks*(ranks-1) {
 			t.Errorf("%d sections were loaded", w.shelves.loaded.Load())
 		}
+	})
+}
+
+func TestALostMorselIsSavedOnceBeforeAnybodyAsksForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 6, 2, 500, 40)
+		w.shelves = &shelves{inUse: make(chan struct{}), lost: []int{0}}
+		close(w.shelves.inUse)
+		w.ranks[0].replace()
+		for round := range 2 { // The second finds them saved.
+			w.begin()
+			for _, r := range w.ranks {
+				r.filling.Start()
+			}
+			if time.Sleep(time.Second); w.reread.Load() != 2*500 {
+				t.Errorf("in round %d, %d rows were read again unasked", round, w.reread.Load())
+			}
+			if w.check(w.finish()); w.reread.Load() != 2*500 {
+				t.Errorf("in round %d, %d rows were read again in all", round, w.reread.Load())
+			}
+			for _, r := range w.ranks {
+				r.replace()
+			}
+		}
+	})
+}
+
+func TestAHelperLoadsASavedMorselOfAMissingMakerItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 6, 1, 500, 40)
+		w.shelves = &shelves{inUse: make(chan struct{})}
+		close(w.shelves.inUse)
+		w.begin()
+		w.check(w.finish())
+		w.ranks[1].replace()
+		w.begin()
+		for _, r := range slices.Delete(slices.Clone(w.ranks), 1, 2) {
+			r.dieAfter(0)
+		}
+		time.Sleep(time.Second)
+		other := &harvest{rank: w.ranks[1], buckets: split.BucketSpan{From: 4, To: 8}}
+		other.rank.calls.Store(0)
+		if err := other.fetch(); err != nil {
+			t.Fatal(err)
+		}
+		if w.check([]*harvest{other}); other.rank.calls.Load() > 6 {
+			t.Errorf("it has made %d calls", other.rank.calls.Load())
+		}
+		other.rank.end()
 	})
 }
 
