@@ -2,8 +2,11 @@
 
 import datetime
 import decimal
+import gzip
 import os
+import tempfile
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import duckdb
@@ -82,14 +85,77 @@ def test_a_retry_is_known_though_it_writes_its_input_again(lake, monkeypatch, ha
     assert held(lake) == [1, 1, 2, 3, 3, 4]
 
 
+def test_a_retry_is_known_though_gzip_notes_another_time(lake):
+    def call(when):
+        Path("t.csv.gz").write_bytes(gzip.compress(b"k,night\n1,a\n2,a\n", mtime=when))
+        write(lake.load(), "t.csv.gz")
+
+    call(when=1)
+    with pytest.raises(lockstep.Refused, match="still has them"):
+        call(when=2)
+    assert held(lake) == [1, 2]
+
+
+def test_a_retry_is_known_though_its_inputs_get_other_temporary_names(lake):
+    def call(kept, other, label="/tmprss2_erg"):
+        with tempfile.TemporaryDirectory(dir=".") as t, tempfile.TemporaryDirectory(dir=".") as u:
+            pq.write_table(kept, f"{t}/rows.parquet")
+            pq.write_table(other, f"{u}/rows.parquet")
+            query = f"SELECT k, '{label}'[-3:] AS night FROM t WHERE k NOT IN (SELECT k FROM u)"
+            lockstep.sql(query, tables={"t": t, "u": u}, out=lake.load(), workers=1, no_namespaces=True)
+
+    call(ROWS, OTHER)
+    with pytest.raises(lockstep.Refused, match="still has them"):
+        call(ROWS, OTHER)
+    call(OTHER, ROWS)
+    call(OTHER, ROWS, "/tmprss2_etv")
+    assert held(lake) == [-1, -1, 1, 2]
+
+
+def test_a_retry_is_known_though_temporary_files_in_its_folder_sort_another_way(lake):
+    def call(*names):
+        with tempfile.TemporaryDirectory(dir=".") as t:
+            for row, name in enumerate(names):
+                pq.write_table(ROWS.slice(row, 1), f"{t}/tmp{name * 8}.parquet")
+            write(lake.load(), t)
+
+    call("a", "b")
+    with pytest.raises(lockstep.Refused, match="still has them"):
+        call("d", "c")
+
+
 def test_an_input_that_is_replaced_after_the_job_is_not_taken_for_the_jobs(lake, monkeypatch):
     pq.write_table(ROWS, "t.parquet")
-    describe = _retries.describe_job
+    describe, later = _retries.describe_job, pa.table({"k": [-1], "night": ["a"]})  # An empty partition would end the doubt.
     with monkeypatch.context() as late:
-        late.setattr(_retries, "describe_job", lambda *job, **how: pq.write_table(OTHER, "t.parquet") or describe(*job, **how))
+        late.setattr(_retries, "describe_job", lambda *job, **how: pq.write_table(later, "t.parquet") or describe(*job, **how))
         write(lake.load(), "t.parquet")
     write(lake.load(), "t.parquet")
     assert held(lake) == [-1, 1, 2]
+
+
+@pytest.mark.parametrize("folder", ["log", "log-copy"])
+@pytest.mark.parametrize("harm", ["lost", "cut", "changed"])
+def test_a_harmed_log_entry_hides_no_retry(monkeypatch, folder, harm):
+    lake, describe = Delta(), _retries.describe_job
+    lake.create(ROWS.schema)
+    pq.write_table(ROWS, "t.parquet")
+
+    def after_harm(location, job, **how):
+        entry = Path(location, "_lockstep", job, folder, "00000001.json")
+        data = entry.read_bytes()
+        entry.unlink()
+        if harm != "lost":
+            entry.write_bytes(data[:100] if harm == "cut" else data.replace(b"t.parquet", b"u.parquet"))
+        return describe(location, job, **how)
+
+    with monkeypatch.context() as harming:
+        harming.setattr(_retries, "describe_job", after_harm)
+        with pytest.raises(lockstep.Failed, match="nothing was committed") if harm == "changed" else nullcontext():
+            write(lake.load(), "t.parquet")
+    with nullcontext() if harm == "changed" else pytest.raises(lockstep.Refused, match="still has them"):
+        write(lake.load(), "t.parquet")
+    assert held(lake) == [1, 2]
 
 
 def overwrite(lake, rows):
@@ -140,6 +206,29 @@ def test_rows_are_looked_for_whatever_their_types(lake):
     with pytest.raises(lockstep.Refused, match="may still have them"):
         write(lake.load(), rows)
     assert held(lake) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("lake", [Delta(), Iceberg()], ids=["delta", "iceberg"])
+def test_rows_that_cannot_be_compared_are_not_taken_for_gone(lake):
+    rows = pa.table({"list": [[1], [2]], "struct": [{"k": 1}, {"k": 2}]})
+    lake.create(rows.schema)
+    write(lake.load(), rows)
+    overwrite(lake, lake.read())
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load(), rows)
+    assert len(lake.read()) == 2
+
+
+def test_rows_are_looked_for_under_the_names_that_another_writer_stores():
+    lake, rows = Iceberg(), pa.table({"k": [1, 2], "sample id": ["a", "b"]})  # pyiceberg stores sample_x20id.
+    lake.create(rows.schema)
+    write(lake.load(), rows)
+    overwrite(lake, rows.set_column(1, "sample id", [["c", "d"]]))
+    write(lake.load(), rows)
+    overwrite(lake, lake.read())
+    with pytest.raises(lockstep.Refused, match="may still have them"):
+        write(lake.load(), rows)
+    assert held(lake) == [1, 1, 2, 2]
 
 
 def test_a_retry_is_known_after_a_compaction_and_without_the_history(lake):
