@@ -198,6 +198,8 @@ func (b *bucketDealer) isLate(owner *worker) bool {
 		return b.ending != never && (owner.isBehind() || owner.rested || b.now-b.ending > b.patience())
 	case owner.Missing || owner.successor || owner.rested:
 		return b.mostAt != never || b.done > 0
+	case b.done == 0 && 3*b.busy <= len(b.workers): // Most have no work, so nobody may ever be through to compare it with.
+		return b.now > b.patience() && b.links.isOutrun(owner)
 	}
 	return b.now-b.mostAt > b.patience() && b.done > 0 || b.now/unsure > b.someAt+b.patience()
 }

@@ -84,6 +84,8 @@ func (d *Dealer) speedOf(w *worker) speed {
 // links is what the Dealer makes of the workers' rates.
 type links struct {
 	at time.Duration
+	// best is the highest rate.
+	best float64
 	// soonest is how long the round would take if all had the mean link.
 	soonest time.Duration
 	// spared and portions are what the next round should have: as an Attendance's Absent and Portions.
@@ -96,6 +98,9 @@ type links struct {
 	// waits says that most links that could carry more are idle, or soon will be, since a Filling waits for every maker.
 	waits bool
 }
+
+// isOutrun reports whether a worker's last reading is that of a slow link, however old it is.
+func (l *links) isOutrun(w *worker) bool { return w.rate > 0 && w.rate < slowRate*l.best }
 
 // steadyFor is how long a link must be slow. Where all share a bottleneck, any may have a slow connection for a while.
 func (d *Dealer) steadyFor() time.Duration {
@@ -141,7 +146,7 @@ func (d *Dealer) reviewLinks() {
 	}
 	isCalm, gauged := areCalm(speeds), mean{}
 	for i, s := range speeds {
-		if isCalm && !s.isNoisy() { // Buffers make single readings too high.
+		if l.best = max(l.best, s.rate); isCalm && !s.isNoisy() { // Buffers make single readings too high.
 			speeds[i].high = s.usual
 		}
 		if s.usual > 0 {

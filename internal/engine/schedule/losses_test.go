@@ -92,6 +92,23 @@ func TestNoDealCrossesASuccessorsQuartersAndManyLossesMakeThemWhole(t *testing.T
 	}
 }
 
+func TestTheOnlyOwnerWithWorkLeftIsHelpedIfItsLinkIsSlow(t *testing.T) {
+	for rate, isHelped := range map[int64]bool{1e5: true, 5e5: false} {
+		w := evenWorld(t, true)
+		w.plan()
+		d, present := NewDealer(w.p, Terms{TakesAt: func(float64) time.Duration { return time.Second }}), slices.Repeat([]Presence{{Worker: 1, Rate: 1e6}}, w.ranks)
+		present[0].Rate = rate
+		d.Deal(0, present)
+		for rank := 1; rank < w.ranks; rank++ { // as if an earlier round had done theirs
+			d.buckets.lots[rank].lacking, d.buckets.busy = nil, d.buckets.busy-1
+			must(t, d.Sealed(0, Seal{plan.Seal{Says: plan.Rested}, rank, 1}))
+		}
+		if deals := d.Deal(5*time.Second, present)[1].Deals; len(deals) > 0 != isHelped {
+			t.Errorf("beside a link of %d, an idle worker is dealt %+v", rate, deals)
+		}
+	}
+}
+
 func TestEachMorselIsSealedIfTheRoundTakesMuchOfAShortLife(t *testing.T) {
 	for terms, hasty := range map[[2]time.Duration]bool{
 		{10 * time.Second, 6 * time.Second}: true, {10 * time.Second, 4 * time.Second}: false, {15 * time.Minute, time.Hour}: false, {0, time.Hour}: false,
