@@ -84,6 +84,8 @@ func (d *Dealer) speedOf(w *worker) speed {
 // links is what the Dealer makes of the workers' rates.
 type links struct {
 	at time.Duration
+	// best is the highest rate.
+	best float64
 	// soonest is how long the round would take if all had the mean link.
 	soonest time.Duration
 	// spared and portions are what the next round should have: as an Attendance's Absent and Portions.
@@ -96,6 +98,9 @@ type links struct {
 	// waits says that most links that could carry more are idle, or soon will be, since a Filling waits for every maker.
 	waits bool
 }
+
+// isOutrun reports whether a worker's last reading is that of a slow link, however old it is.
+func (l *links) isOutrun(w *worker) bool { return w.rate > 0 && w.rate < slowRate*l.best }
 
 // steadyFor is how long a link must be slow. Where all share a bottleneck, any may have a slow connection for a while.
 func (d *Dealer) steadyFor() time.Duration {
@@ -141,7 +146,7 @@ func (d *Dealer) reviewLinks() {
 	}
 	isCalm, gauged := areCalm(speeds), mean{}
 	for i, s := range speeds {
-		if isCalm && !s.isNoisy() { // Buffers make single readings too high.
+		if l.best = max(l.best, s.rate); isCalm && !s.isNoisy() { // Buffers make single readings too high.
 			speeds[i].high = s.usual
 		}
 		if s.usual > 0 {
@@ -159,7 +164,7 @@ func (d *Dealer) reviewLinks() {
 		return
 	}
 	l.spared, l.portions, l.with, l.without = spared, portions, with, without
-	l.slowFor = max(last.slowFor+passed, d.steadyFor())
+	l.slowFor = max(last.slowFor+passed, d.steadyFor(), pacer.slowFor)
 	l.before = max(d.now-l.slowFor-pacer.gaugedAt, 0)
 	l.lost = d.now - pacer.came - l.before
 	// Where all share a bottleneck, those who get more of it are busy too, and their rates go up and down.
@@ -239,8 +244,9 @@ func (d *Dealer) fit(speeds []speed) (spared plan.Ranges, portions []byte) {
 		}
 	}
 	for i, s := range speeds {
-		switch {
-		case i >= d.Least && (s.usual < good/hopeless || s.high < good/2 && rest <= negligible*all):
+		// Buffers make a very slow link's readings too high, often by half, so its lowest counts.
+		switch isHopeless := s.low < good/hopeless && s.usual < slowRate*good; {
+		case i >= d.Least && (isHopeless || s.high < good/2 && rest <= negligible*all):
 			spared = append(spared, plan.Range{From: s.rank, To: s.rank + 1}) // A slow link takes longest to gauge, so one without a rate is too.
 		case s.high >= alike*good:
 			portions[s.rank] = fullPortion
