@@ -27,7 +27,8 @@ Seconds, each run listed and verified, on six cores. The stand-ins ran four or f
 | `model:flat` | 13.2, 13.1 | 13.4, and 12.8 and 12.9 with the first wave held back | |
 | `model:early-faults` | 16.5, 16.1 | 15.0, and 15.8 and 15.0 likewise | |
 
-`bench/run faults` was timed with the first wave held back too, in two turns. Clean runs took 9.5 s for 9.6. An early slow link added 3.2 for 3.3, an early death 1.6 for 1.8, and early loss 2.2 for 2.1.
+In two turns of `bench/run faults`, clean runs took 9.9 s for 9.7. An early slow link added 3.2 for 3.5, and an early death 1.3 for 1.8.
+The slice is bound by six cores, so its 16.8 and 21.4 s, for 21.6 and 18.3, decide nothing.
 
 ## What lost
 
