@@ -83,7 +83,7 @@ func reap(t *testing.T, round borrowed, task plan.Task, at int, memory int64) (a
 		return &lockstep.Plan{Common: must(exactjson.Marshal(task)), Shares: round.Shares, Commit: s.Round > 0}, nil
 	}
 	fetch := func(ctx context.Context, r *lockstep.Round) error {
-		s := &rankRound{orders: newOrders(), worker: new(worker), round: r, rank: int(r.Rank()), asker: ask.New(r)}
+		s := &rankRound{orders: newOrders(), notes: &notes{round: r}, worker: new(worker), round: r, rank: int(r.Rank()), asker: ask.New(r)}
 		must(0, s.open())
 		s.setUp(ctx)
 		s.fetcher.Start()
