@@ -222,7 +222,7 @@ func (d *Dealer) fit(speeds []speed) (spared plan.Ranges, portions []byte) {
 		// A link that has alike of a good one's speed is as good. A slower one gets that part of its due, since it also queues for longer.
 		alike = 0.85
 		// A rank is worth no portion if its link is so many times slower, or if it has under half and all such could do only so small a part.
-		hopeless, negligible = 12, 1.0 / 12
+		hopeless, negligible = 8, 1.0 / 12
 	)
 	all, good, rest := 0.0, 0.0, 0.0
 	for _, s := range speeds {
