@@ -42,7 +42,7 @@ This is not the resting of late ranks that [we deleted](work-by-the-piece.md). N
 
 **When.** Over a fifth of the links must have been busy and under a quarter of the best, for a fifth of the round's planned time. The first rule asked only for 0.4 s under half of the mean.
 Behind a store whose connections shared 40 MB/s unevenly, that ended nine rounds in a row, and read 1,328 MB for 740. So a round that was planned without some ranks is never ended to spare more, nor one that was overdue before the links were slow.
-That still left one or two needless ends, each about 5 s of 45. They went when we also asked that most of the sound links stand idle: under a shared bottleneck the lucky ones are busy. If the spared links recover, or the others prove no better, a long round is ended to bring them back. Links of one to four times the slowest stay as they are, at 1.6 times the even run.
+That still left one or two needless ends, each about 5 s of 45. They went when we also asked that most of the sound links stand idle: under a shared bottleneck the lucky ones are busy. If the spared links recover, or the others prove no better, a long round is ended to bring them back. Links of one to four times the slowest stayed as they were, at 1.6 times the even run, until ranks got [portions](unequal-links.md).
 
 ## Rounds that fill a life
 

@@ -1,5 +1,5 @@
 """The links of 16 workers have 3, 6, 9 and 12 Mbit/s. The join should take little longer than on even links of the same sum.
-It takes about 1.5 times as long: every rank owns an equal part of the keys, and only links below a quarter of the best are spared.
+It takes about 1.3 times as long: the first round is lost to finding the links.
 """
 from _timed import *
 
