@@ -21,6 +21,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [a-request-count-went-by-the-load](a-request-count-went-by-the-load.md): `TestAJobKeepsToItsRequestsAndBytes` counted the second look that follows a hedged completion.
 - [a-request-is-handled-after-its-call-has-returned](a-request-is-handled-after-its-call-has-returned.md): After a pause of 2 s in a corner of the grid, old copies of requests were handled behind later calls and a Barrier, and a job succeeded with old values.
 - [a-second-of-throttling-ends-a-join-on-lambda](a-second-of-throttling-ends-a-join-on-lambda.md): A join with `--workers auto` failed at once if Lambda answered one question about the function with 429 or 500.
+- [a-slow-link-keeps-the-rate-of-a-short-download](a-slow-link-keeps-the-rate-of-a-short-download.md): A link that turned slow after a short, quick download was reported at its old rate.
 - [a-small-input-was-downloaded-twice](a-small-input-was-downloaded-twice.md): A read of under 1 MiB never waited for the download that had begun during the plan.
 - [a-starved-worker-is-never-throttled](a-starved-worker-is-never-throttled.md): `TestAThrottledWorkerIsSlowAndCanStillBeFrozenFromOutside` waited for a pause that a starved worker never gets, and its own signal could be merged with the lab's.
 - [abandoners-grow-with-ranks-squared](abandoners-grow-with-ranks-squared.md): An entry of the log grew with the square of the ranks, if many of them left their rows.
@@ -869,6 +870,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [tests-that-were-loosened](tests-that-were-loosened.md): Several tests had been given easier work or an excuse after they failed, and one promise had gained an exception that no test of a whole job covered.
 - [text-cut-in-its-last-value-is-read](text-cut-in-its-last-value-is-read.md): A cut VCF, BED or GFF3 file gave a depth of 56 for 5678, and lost its other rows.
 - [text-with-a-named-zone-cannot-be-cast](text-with-a-named-zone-cannot-be-cast.md): A query failed on `'2024-01-02 10:00:00 CET'`, which DuckDB casts.
+- [the-last-owner-with-work-is-never-helped](the-last-owner-with-work-is-never-helped.md): Idle workers did not help the only rank with work left, however slow its link.
 - [thread-of-an-earlier-step-is-dropped](thread-of-an-earlier-step-is-dropped.md): The work of a Python thread that an earlier step had left to run was lost with its worker, with status 0.
 - [thread-that-ends-with-python-fails-the-job](thread-that-ends-with-python-fails-the-job.md): A Python job that had been exact failed at its end for a thread that had nothing left to do.
 - [throttle-silences-a-worker](throttle-silences-a-worker.md): On a busy machine the lab could pause a throttled worker again before it had run at all, so that it was replaced as frozen.
