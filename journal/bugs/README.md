@@ -300,6 +300,7 @@ An entry for each bug that was found after b816a44, most of them by an independe
 - [held-up-overwrite-still-replaces-later-work](held-up-overwrite-still-replaces-later-work.md): An overwrite replaced an output that was moved into place after it was given, or that was finished while Python took in its tables.
 - [hellos-grow-with-the-ranks](hellos-grow-with-the-ranks.md): Every worker's hello carried a revocation for every rank that had been replaced in its life.
 - [hot-key-first-is-refused](hot-key-first-is-refused.md): A join of 37.6 million rows was refused as one of tens of billions.
+- [hot-quarter-keeps-a-round-from-ending](hot-quarter-keeps-a-round-from-ending.md): A shuffle with a heavy key failed at its round's timeout while workers kept dying.
 - [hot_key_batch_over_limit](hot_key_batch_over_limit.md): A hot key failed every attempt of a shuffle from about 1,008 ranks.
 - [hybrid-stalls-on-dropped-shortcuts](hybrid-stalls-on-dropped-shortcuts.md): `--topology hybrid` stalled for up to 40 s behind gateways that dropped a mapping after 2 s.
 - [iceberg-bounds-of-a-wide-decimal](iceberg-bounds-of-a-wide-decimal.md): A committed file's bounds for a decimal of over 18 digits could leave out its negative or its positive values, so filters skipped the file.

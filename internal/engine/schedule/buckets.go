@@ -28,6 +28,8 @@ type bucketDealer struct {
 	lostAt, lasting time.Duration
 	// savesFills is as in a plan.Orders. anyLoaded says that some buckets have joined the rows of a Loading.
 	savesFills, anyLoaded bool
+	// lostBeforeGain is how many workers had been lost when a lot last came to lack less.
+	lostBeforeGain int
 	// lostRanks is a plan.Orders' Lost.
 	lostRanks plan.Ranges
 }
@@ -91,9 +93,12 @@ func (b *bucketDealer) recount(rank int) {
 
 func (b *bucketDealer) sealed(at int, s *Seal) {
 	l := b.lots[s.Share]
-	lacked := len(l.lacking) > 0
+	lacked := l.lacking.Len()
 	l.seals[at], b.anyLoaded = append(l.seals[at], s), b.anyLoaded || at == b.progress.Planned.find(plan.Loading)
-	if b.recount(s.Share); lacked && len(l.lacking) == 0 {
+	if b.recount(s.Share); l.lacking.Len() < lacked {
+		b.lostBeforeGain = b.lost
+	}
+	if lacked > 0 && len(l.lacking) == 0 {
 		b.done++
 	}
 	if owner := b.workers[s.Share]; owner.successor && b.progress.Planned.find(plan.Loading) >= 0 && owner.id != s.Worker {

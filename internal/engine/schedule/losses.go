@@ -63,15 +63,21 @@ func (b *bucketDealer) sections() (n int) {
 // Each loss slows the others down, so such a round might never end. A smaller one can.
 //
 // If its fills are saved it keeps what it has gained, and a smaller one would have to gain that again. It then goes on for mostLives, unless those are far too short.
+// Once some buckets have the pass, it has mostLives from each gain. The rest may have a heavy key, and take longer than any worker lasts.
 func (b *bucketDealer) noteLoss() {
 	const leastLosses, atOnce, mostLives = 4, 4 * time.Second, 4
 	b.lostAt = min(b.lostAt, b.now)
 	passes, ranks := &b.progress.Planned.Passes, len(b.workers)
-	isNew := len(passes[skew.Build].Morsels)+len(passes[skew.Probe].Morsels) > 0 && b.done == 0 && !b.anyLoaded && b.rows.counted == 0
+	isNew := len(passes[skew.Build].Morsels)+len(passes[skew.Probe].Morsels) > 0 && b.rows.counted == 0
 	if !isNew || b.lost < max(ranks/2, leastLosses) || b.now-b.lostAt <= atOnce || b.isPatient() || b.stops {
 		return
 	}
-	if lasting := b.now * time.Duration(ranks) / time.Duration(b.lost); !b.savesFills || b.lost >= mostLives*ranks || lasting < b.Takes/2 {
+	lasting := b.now * time.Duration(ranks) / time.Duration(b.lost)
+	isHopeless := !b.savesFills || b.lost >= mostLives*ranks || lasting < b.Takes/2
+	if b.done > 0 || b.anyLoaded {
+		isHopeless = b.rows.at < 0 && b.done < b.busy && b.lost-b.lostBeforeGain >= mostLives*ranks
+	}
+	if isHopeless {
 		b.lasting = lasting
 	}
 }

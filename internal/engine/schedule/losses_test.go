@@ -92,6 +92,31 @@ func TestNoDealCrossesASuccessorsQuartersAndManyLossesMakeThemWhole(t *testing.T
 	}
 }
 
+// Where a heavy key is spread, every rank has one quarter that may outlast all its workers, and three that take no time.
+func TestAPassThatOnlySomeBucketsCanTakeEndsFourLivesAfterTheLastOfThose(t *testing.T) {
+	for name, wholeLot := range map[string]bool{"a quarter": false, "all of a rank's buckets": true} {
+		w := evenWorld(t, true)
+		w.plan()
+		d, present := NewDealer(w.p, Terms{}), slices.Repeat([]Presence{{Worker: 1}}, w.ranks)
+		d.Deal(0, present)
+		sealAll(t, d, 0, 1, plan.Below(place.Quarter), nil)
+		lastGain := 3 * w.ranks
+		for deaths := 1; deaths <= lastGain+4*w.ranks; deaths++ {
+			present[deaths%w.ranks].Worker++
+			o := d.Deal(time.Duration(deaths)*time.Second, present)[0]
+			if ends := deaths == lastGain+4*w.ranks; o.Stop != ends || ends && o.Lasting != time.Duration(w.ranks)*time.Second {
+				t.Fatalf("%s: after %d deaths the round has ended: %v, and workers are said to last %v", name, deaths, o.Stop, o.Lasting)
+			}
+			if gained := d.served[1]; deaths == lastGain {
+				if !wholeLot {
+					gained = gained.Within(plan.Below(place.Cut + place.Quarter))
+				}
+				sealAll(t, d, 1, present[1].Worker, gained, nil)
+			}
+		}
+	}
+}
+
 func TestTheOnlyOwnerWithWorkLeftIsHelpedIfItsLinkIsSlow(t *testing.T) {
 	for rate, isHelped := range map[int64]bool{1e5: true, 5e5: false} {
 		w := evenWorld(t, true)
