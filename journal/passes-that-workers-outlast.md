@@ -33,6 +33,6 @@ Only when two thirds are through are the dead owners' buckets dealt, and a secon
 
 ## Left to do
 
-[Makers now save their morsels](steady-deaths.md), so that such a round is seldom given up, and its known test takes 2.7 to 3.7 times. That still misses the goal of 2.5. Among more than 128 ranks they save nothing, and passes are cut as above.
+[Makers now save their morsels](steady-deaths.md), so that such a round is seldom given up, and its known test takes 2.7 to 4.7 times. That still misses the goal of 2.5. Among more than 128 ranks they save nothing, and passes are cut as above.
 
 - A pass that has outlasted its workers is halved by buckets, and what remains is halved again in each round. 16 buckets then take five rounds where two would do.

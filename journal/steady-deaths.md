@@ -60,7 +60,7 @@ We kept it since the worst night took under 2.6 times in seven of nine runs that
 ## What stands in the way
 
 - **A morsel is at least a row group, and one worker makes it again.** In the worst nights that takes 4 to 9 s to read on a shared link and 2 s to save, and bursts come every 5 s. One morsel lost its maker three times, and all ranks waited until 22 s in a job of 11.
-- **A shuffle of 16 workers that loses one each second takes 2.7 to 3.7 times** on the tables of its known test. On ours it takes 1.8 to 2.0. We have not traced the difference.
+- **A shuffle of 16 workers that loses one each second takes 2.7 to 4.7 times** on the tables of its known test, in four runs beside other jobs. On ours it takes 1.8 to 2.0. We have not traced the difference.
 - **CPU.** Deaths cost cores too. With the six cores saturated, the same nights took 3 to 4.7 times.
 - **More than 128 ranks save nothing,** since each morsel takes a request for each rank. Nothing here was run on more than 32.
 - **[If all workers die at once](bugs/workers-that-all-die-again-and-again-keep-little.md), again and again,** a lookup still keeps little.

@@ -9,7 +9,15 @@ Every wave waits for every owner, so dealing a slow rank's rows is not enough. I
 `bench/run uneven` draws 24 joins of 8 to 24 workers, whose links differ 2 to 16 times: two speeds, three, an even spread, or links that turn slow in mid-round.
 Each figure is a multiple of the new version's run on even links of the same sum. Each night ran once with each version, in a drawn order, seven at a time on six cores. Every answer was verified.
 
-RESULTS
+| Nights | Median before | Worst before | Median now | Worst now | Over the goal: before, now |
+|---|--:|--:|--:|--:|--:|
+| Two speeds (6) | 1.40 | 4.90 | 1.23 | 1.37 | 1, 0 |
+| Three speeds (6) | 1.96 | 3.73 | 1.39 | 1.70 | 5, 2 |
+| An even spread (6) | 1.38 | 1.93 | 1.27 | 1.59 | 3, 1 |
+| Turning slow (6) | 1.63 | 2.49 | 1.26 | 2.07 | 4, 2 |
+| **All** (24) | 1.53 | 4.90 | 1.28 | 2.07 | 13, 5 |
+
+Before is b5983304. The changes were chosen on these same nights, so others may do worse. Repeats of a night mostly differ by a tenth, but by far more where links turn.
 
 ## Options
 

@@ -1,5 +1,5 @@
 """One of 16 workers of a shuffle dies silently every second. The join should take at most 2.5 times as long as a clean one, as a lookup does.
-It takes about three and a half times: every bucket waits for a dead worker's morsels to be read again and saved.
+It takes three to five times: every bucket waits for a dead worker's morsels to be read again and saved.
 """
 from _timed import *
 
