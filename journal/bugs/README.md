@@ -2,6 +2,7 @@
 
 An entry for each bug that was found after b816a44, most of them by an independent review. Those still open are among the [known issues](../../README.md#known-issues).
 
+- [a-detour-into-a-choked-corner-is-not-reported](a-detour-into-a-choked-corner-is-not-reported.md): Among 1,000 ranks, about 50 sound ones waited 5 s for calls whose detour led into a choked machine. It cost only time.
 - [a-fault-came-after-the-job](a-fault-came-after-the-job.md): A test of the collectives failed on a busy machine, because one of its faults had not been injected.
 - [a-fill-through-the-store-outlasts-its-step](a-fill-through-the-store-outlasts-its-step.md): With `--exchange store`, a worker took a batch of an attempt that was given up, after it had begun the next.
 - [a-hedge-counts-against-a-filter](a-hedge-counts-against-a-filter.md): `TestAFilterForOneChromosomeReadsATenthOfTheTable` failed once on a busy machine, with 10.7% read where 6.6% is usual.

@@ -121,3 +121,26 @@ func TestEachMorselIsSealedIfTheRoundTakesMuchOfAShortLife(t *testing.T) {
 		}
 	}
 }
+
+func TestNoDealCrossesAQuarterAmongAnyNumberOfRanks(t *testing.T) {
+	for ranks := 2; ranks < 40; ranks++ {
+		w := evenWorld(t, true)
+		w.ranks = ranks
+		w.plan()
+		d, present := NewDealer(w.p, Terms{}), slices.Repeat([]Presence{{Worker: 1}}, ranks)
+		d.Deal(0, present)
+		for lost := range ranks / 2 {
+			present[lost].Worker++
+			d.Deal(time.Duration(1+lost)*time.Second, present)
+			var dealt int64
+			for _, part := range d.buckets.divide(0) {
+				if dealt += part.Buckets.To - part.Buckets.From; part.Buckets.From/place.Quarter != (part.Buckets.To-1)/place.Quarter {
+					t.Errorf("after %d of %d are lost, a deal has %v", 1+lost, ranks, part.Buckets)
+				}
+			}
+			if int(dealt) != d.served[0].Len() {
+				t.Errorf("after %d of %d are lost, %d buckets of %v are dealt", 1+lost, ranks, dealt, d.served[0])
+			}
+		}
+	}
+}
