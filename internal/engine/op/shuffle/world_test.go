@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lockstep"
@@ -247,6 +248,7 @@ func (w *world) finish() (all []*harvest) {
 	for _, r := range w.ranks {
 		r.end()
 	}
+	synctest.Wait() // Offers and votes that were under way end with the round.
 	return slices.DeleteFunc(all, func(h *harvest) bool { return h.rank.diedAt.Load() != nil })
 }
 
@@ -330,11 +332,9 @@ func (w *world) check(all []*harvest) {
 	}
 	for _, r := range w.ranks {
 		// Each of two readers may always hold a load. The last loads of some earlier ones may still be held.
-		r.cache.mu.Lock() // An offer may still be under way.
 		if load := int64(w.Sizes.Pending + 4*w.Sizes.Piece); r.mostUsed > r.cache.size+4*load {
 			w.Errorf("rank %d has kept %d bytes, with room for %d and loads of %d", r.number, r.mostUsed, r.cache.size, load)
 		}
-		r.cache.mu.Unlock()
 	}
 }
 
