@@ -24,7 +24,7 @@ type Layout struct {
 
 // NewLayout returns that of a set in a round with so many ranks.
 func NewLayout(task *plan.Task, set plan.SetID, ranks int) *Layout {
-	l := &Layout{Servers: place.Servers{Buckets: task.Query.Sets[set].Buckets, Ranks: ranks, Away: slices.Collect(task.Away.All)}}
+	l := &Layout{Servers: place.Servers{Buckets: task.Query.Sets[set].Buckets, Ranks: ranks, Together: 4, Away: slices.Collect(task.Away.All)}}
 	l.Starts = place.Starts(task.Portions, l.Buckets)
 	var undecided plan.Ranges
 	if int(set) < len(task.Undecided) {

@@ -25,6 +25,8 @@ type Servers struct {
 	Away []int
 	// Starts, unless it is nil, has the first bucket of each rank, and then Buckets. Otherwise all ranks get as many.
 	Starts []int
+	// Together, unless it is zero, is how many of a rank's neighbouring buckets have the same servers.
+	Together int
 }
 
 // Starts returns those of Servers whose ranks get buckets in proportion to their portions, or nil if there are none.
@@ -126,8 +128,10 @@ func (s Servers) order(bucket int) iter.Seq[int] {
 			return
 		}
 		from, to := s.Start(first), s.Start(first+1)
-		second := (2*(bucket-from) + 1) * others / (2 * (to - from)) // the middle of this bucket's part of the others
-		stride := 1 + BucketOf(uint64(1+bucket-from)*0x9e3779b97f4a7c15, others)
+		together := max(s.Together, 1)
+		part, parts := (bucket-from)/together, (to-from+together-1)/together
+		second := (2*part + 1) * others / (2 * parts) // the middle of this bucket's part of the others
+		stride := 1 + BucketOf(uint64(1+part)*0x9e3779b97f4a7c15, others)
 		for !coprime(stride, others) {
 			stride++
 		}

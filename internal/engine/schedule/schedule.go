@@ -95,7 +95,7 @@ func (p *Progress) Attend(a Attendance, sources [2]Source) {
 }
 
 func (p *Progress) servers(s *Set) place.Servers {
-	return place.Servers{Buckets: s.Buckets, Ranks: p.Ranks, Away: slices.Collect(p.Away.All), Starts: place.Starts(p.Portions, s.Buckets)}
+	return place.Servers{Buckets: s.Buckets, Ranks: p.Ranks, Together: 4, Away: slices.Collect(p.Away.All), Starts: place.Starts(p.Portions, s.Buckets)}
 }
 
 // served returns the buckets of a set that each rank is given.
