@@ -41,7 +41,7 @@ The limit is the job's own reads, output and exchange, carried once: at the rate
 | C | 76c908ed | 83.2 | 0.81 | 1.18, 1.66 | No, but has as many rows |
 | C | 493d090c | 102.2 | | 2.00, and its own rate was lower than TCP's | The same |
 
-**In turn A one machine lost half of its CPU to its host** during our run, and a ninth during 493d090c's. It also stored a sixty-fourth of every table, so single downloads took up to 109 s and uploads 137. Verifying that output took three times as long too.
+**In turn A one machine lost half of its CPU to its host** during our run, and a ninth during 493d090c's. It also stored a sixty-fourth of every table, so single downloads took up to 109 s and uploads 137. Verifying that output took over twice as long too.
 We take that for the cause, but did not show it: [two downloads at a time](two-downloads.md) may suffer more from one slow server than sixteen do. We then replaced the seven most starved machines, and made new tables.
 
 **So the job is mostly within twice its limit, and misses 0.75:** it takes 0.81, 0.91 and, in the first runs, 0.92 of the time.
@@ -70,14 +70,14 @@ We take that for the cause, but did not show it: [two downloads at a time](two-d
 
 ## A slow machine, and a cut
 
-A twentieth of the rows, on 34 machines with about 30 workers each. The store had 29 others. Only runs of one row can be compared. The first run of each cell of 8de52a60 and of 76c908ed with a slow machine was verified, as were all of fbaf9e34 and a clean one of each row.
+A twentieth of the rows, on 34 machines with about 30 workers each. The store had 29 others. The last four rows ran on the same machines. At least one run of each cell was verified, but not those of 493d090c and of one second server.
 
 | Version | Clean, s | One machine at 40 Mbit/s | Times, of the medians |
 |---|---|---|--:|
 | 8de52a60 | 12.6, 11.4 | 50.9, 42.7 | 3.9 |
 | fbaf9e34, with the starved machines of turn A | 20.4, 17.2, 17.4 | 33.4, 36.3, 28.0 | 1.9 |
 | 76c908ed, without them | 18.9, 17.6 | 24.8, 22.0, 25.2 | **1.36** |
-| On the same machines: 493d090c | | 69.8 | |
+| 493d090c | | 69.8 | |
 | Four second servers for a rank, and not 16 (7af46509) | | 18.6, 19.5, 20.2, 23.2 | 1.09 |
 | One | | 29.3 | |
 
@@ -98,7 +98,7 @@ Behind symmetric gateways, the cut cost 1.07 times at 8de52a60, for a goal of 1.
 | [Two downloads](two-downloads.md) | 3 s of 100 | The congested stand-in |
 | [A choked machine counts as missing](choked-machines.md) | 30 s of 92 | `bench/slow-machine` |
 | The round is saved without it | 14 to 17 s of 24 | A short job there |
-| [Hosts are filled by columns](columns-on-machines.md) | 3 s of 48, and 11 of 62 | The same, clean and slow |
+| [Hosts are filled by columns](columns-on-machines.md) | 3 s of 48, and 11 of 62 | `bench/slow-machine`, clean and slow |
 | [Fewer trips through the store](fewer-trips-through-the-store.md) | 5 s of 29, and 9 to 17 of 47 with a cut | The model behind symmetric gateways |
 | [Saved morsels](steady-deaths.md) | 2.3 times a clean run, for 4.8 | Six drawn shuffles with deaths |
 | [Portions that fit the links](unequal-links.md), with the changes beside them | 1.28 times, for 1.53 | 24 drawn joins |
